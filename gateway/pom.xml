@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.signonce</groupId>
+    <artifactId>signonce-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>signonce-gateway</artifactId>
+  <description>The payment API for terminals and the certificate outbox.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.signonce</groupId>
+      <artifactId>signonce-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+  </dependencies>
+</project>

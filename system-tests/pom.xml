@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.signonce</groupId>
+    <artifactId>signonce-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>signonce-system-tests</artifactId>
+  <description>Tests on clusters of real processes, and architecture tests.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.signonce</groupId>
+      <artifactId>signonce-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
