@@ -28,10 +28,5 @@
       <artifactId>ratis-grpc</artifactId>
       <version>${ratis.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
-      <version>${ratis.version}</version>
-    </dependency>
   </dependencies>
 </project>
