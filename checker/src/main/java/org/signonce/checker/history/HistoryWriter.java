@@ -1,0 +1,125 @@
+package org.signonce.checker.history;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Records what clients sent and received. A history is a directory with {@link NetworkFacts} and any number of files,
+ * whose records may be in any order. Methods are thread-safe; use one writer per load thread to avoid contention.
+ *
+ * <p>Every {@code spend} is the wire encoding of a spend without the owner's signature, every key is in its wire
+ * encoding, and every {@code timeMs} is the load generator's unskewed Unix time. A {@code receiptHeight} is the height
+ * that the ledger's receipt names. A record is {@code (byte type, int length, fields)}; a byte string is {@code (int
+ * length, bytes)}.
+ */
+@SuppressWarnings("EnumOrdinal") // The ordinals are the file format.
+public final class HistoryWriter implements AutoCloseable {
+    private final BlockFileWriter file;
+
+    /** Creates {@code name.history}; {@code name} must be unique among all threads and machines of a run. */
+    public HistoryWriter(Path historyDirectory, String name) throws IOException {
+        Files.createDirectories(historyDirectory);
+        this.file = new BlockFileWriter(historyDirectory.resolve(name + BlockFileWriter.FILE_SUFFIX));
+    }
+
+    /**
+     * Records the final outcome of one tap, or of a wallet-to-wallet transfer or renewal, including those of the
+     * warm-up. Resending a spend within one tap is not another tap.
+     *
+     * @param price the amount that the terminal requested
+     * @param voterMask the committee members whose votes the receiver reported, or 0 if unknown
+     */
+    public synchronized void recordTap(
+            byte[] spend, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMs) {
+        beginRecord(RecordType.TAP, 26, spend)
+                .putLong(price)
+                .put((byte) sender.ordinal())
+                .put((byte) outcome.ordinal())
+                .putLong(voterMask)
+                .putLong(timeMs);
+    }
+
+    /** Records a verified vote that a client received outside a tap. */
+    public synchronized void recordVote(byte[] spend, byte[] operatorKey, long timeMs) {
+        beginRecord(RecordType.VOTE, 8, spend, operatorKey).putLong(timeMs);
+    }
+
+    /** Records an operator's answer to a spend that conflicts with one that it signed. */
+    public synchronized void recordProbe(byte[] spend, byte[] operatorKey, boolean voted, long timeMs) {
+        beginRecord(RecordType.PROBE, 9, spend, operatorKey)
+                .put((byte) (voted ? 1 : 0))
+                .putLong(timeMs);
+    }
+
+    /** Records that the votes in {@code voterMask} reached a gateway, a watchtower or the ledger at {@code timeMs}. */
+    public synchronized void recordCertificate(byte[] spend, long voterMask, long timeMs) {
+        beginRecord(RecordType.CERTIFICATE, 16, spend).putLong(voterMask).putLong(timeMs);
+    }
+
+    /** Records the ledger's receipt for a certificate that a client submitted itself. */
+    public synchronized void recordSpendReceipt(byte[] spend, long receiptHeight) {
+        beginRecord(RecordType.SPEND_RECEIPT, 8, spend).putLong(receiptHeight);
+    }
+
+    /** Records that a terminal learned that its reversal has a receipt. */
+    public synchronized void recordReversalReceipt(byte[] spend, long timeMs) {
+        beginRecord(RecordType.REVERSAL_RECEIPT, 8, spend).putLong(timeMs);
+    }
+
+    /** Records that a merchant asked to refund an accepted payment in full, and whether that was acknowledged. */
+    public synchronized void recordRefund(byte[] spend, boolean acknowledged) {
+        beginRecord(RecordType.REFUND, 1, spend).put((byte) (acknowledged ? 1 : 0));
+    }
+
+    /** Records the ledger's receipt for a queued reclaim. */
+    public synchronized void recordReclaimReceipt(byte[] ownerKey, byte[] lockId, long receiptHeight) {
+        beginRecord(RecordType.RECLAIM_RECEIPT, 8, ownerKey, lockId).putLong(receiptHeight);
+    }
+
+    /** Records evidence that an independent subscriber received, and whether its signatures verified. */
+    public synchronized void recordEvidence(
+            byte[] firstSpend, byte[] secondSpend, byte[] operatorKey, boolean verified, long timeMs) {
+        beginRecord(RecordType.EVIDENCE, 9, firstSpend, secondSpend, operatorKey)
+                .put((byte) (verified ? 1 : 0))
+                .putLong(timeMs);
+    }
+
+    /** Declares that the test runs this operator as an equivocator; all others must sign once. */
+    public synchronized void recordEquivocator(byte[] operatorKey) {
+        beginRecord(RecordType.EQUIVOCATOR, 0, operatorKey);
+    }
+
+    /** Records the raw signed header of a batch; every height from the first one is required. */
+    public synchronized void recordLedgerHeader(byte[] header) {
+        beginRecord(RecordType.LEDGER_HEADER, 0, header);
+    }
+
+    /** Records one raw response of the ledger's export method; pages of a batch are numbered from 0. */
+    public synchronized void recordLedgerPage(int partitionIndex, long height, int pageIndex, byte[] page) {
+        beginRecord(RecordType.LEDGER_PAGE, 16, page)
+                .putInt(partitionIndex)
+                .putLong(height)
+                .putInt(pageIndex);
+    }
+
+    /** Completes the file. The checker rejects a file that was not closed. */
+    @Override
+    public synchronized void close() {
+        file.close();
+    }
+
+    private ByteBuffer beginRecord(RecordType type, int fixedFieldBytes, byte[]... byteStrings) {
+        int length = fixedFieldBytes;
+        for (byte[] byteString : byteStrings) {
+            length += Integer.BYTES + byteString.length;
+        }
+        ByteBuffer block = file.reserveBytes(1 + Integer.BYTES + length);
+        block.put((byte) type.ordinal()).putInt(length);
+        for (byte[] byteString : byteStrings) {
+            block.putInt(byteString.length).put(byteString);
+        }
+        return block;
+    }
+}
