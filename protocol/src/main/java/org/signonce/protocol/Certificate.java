@@ -1,0 +1,48 @@
+package org.signonce.protocol;
+
+import java.util.List;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+
+/**
+ * A signed spend and votes for it. It proves a payment only once {@link SpendValidator} has found a quorum in it. Its
+ * identity is the spend ID: another subset of votes is the same certificate.
+ */
+public record Certificate(SignedSpend signedSpend, List<Vote> votes) implements Encodable {
+    public static final int MAX_VOTES = 2 * Committee.MAX_SIZE;
+    public static final Codec<Certificate> CODEC = Codec.of(Certificate::readFrom);
+
+    public Certificate {
+        votes = List.copyOf(votes);
+        Arguments.requireInRange("vote count", votes.size(), 0, MAX_VOTES);
+        for (Vote vote : votes) {
+            if (!vote.spendId().equals(signedSpend.id())) {
+                throw new IllegalArgumentException(
+                        "vote is for spend %s, not %s".formatted(vote.spendId(), signedSpend.id()));
+            }
+        }
+    }
+
+    /** Reads a bundle of one certificate. */
+    public static Certificate readFrom(ByteReader reader) {
+        List<Certificate> certificates = CertificateBundle.readFrom(reader).certificates();
+        Arguments.requireInRange("certificate count", certificates.size(), 1, 1);
+        return certificates.getFirst();
+    }
+
+    public Spend spend() {
+        return signedSpend.spend();
+    }
+
+    public Hash id() {
+        return signedSpend.id();
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.write(new CertificateBundle(List.of(this)));
+    }
+}

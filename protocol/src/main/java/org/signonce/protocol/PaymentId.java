@@ -1,0 +1,33 @@
+package org.signonce.protocol;
+
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+
+/** One tap: the terminal's ID within its merchant, and a 128-bit nonce that the terminal uses once. */
+public record PaymentId(long terminalId, long nonceHigh, long nonceLow) implements Encodable {
+    public PaymentId {
+        Arguments.requireNonNegative("terminalId", terminalId);
+    }
+
+    public static PaymentId createRandom(long terminalId, RandomGenerator random) {
+        return new PaymentId(terminalId, random.nextLong(), random.nextLong());
+    }
+
+    public static PaymentId readFrom(ByteReader reader) {
+        return new PaymentId(reader.readVarint(), reader.readLong(), reader.readLong());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarint(terminalId).writeLong(nonceHigh).writeLong(nonceLow);
+    }
+
+    @Override
+    public String toString() {
+        return terminalId + "-" + HexFormat.of().toHexDigits(nonceHigh)
+                + HexFormat.of().toHexDigits(nonceLow);
+    }
+}
