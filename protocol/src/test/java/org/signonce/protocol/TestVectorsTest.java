@@ -1,0 +1,78 @@
+package org.signonce.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.SigningKey;
+
+/** Pins the wire format to {@code docs/protocol/test-vectors.properties}, which other implementations share. */
+class TestVectorsTest {
+    private static final Path VECTORS = Path.of("../docs/protocol/test-vectors.properties");
+
+    private final TestNetwork network = new TestNetwork(2027);
+    private final Map<String, String> actual = new LinkedHashMap<>();
+
+    private void put(String name, Encodable value) {
+        actual.put(name, HexFormat.of().formatHex(value.encode()));
+    }
+
+    private void putSeed(String name, SigningKey key) {
+        actual.put(name + "_seed", HexFormat.of().formatHex(key.exportSeed()));
+        put(name + "_key", key.getPublicKey());
+    }
+
+    @Test
+    void matchesThePublishedVectors() throws IOException {
+        SigningKey owner = network.createKey();
+        ProvenLock lock = network.createLock(owner, 5000);
+        Payment payment = network.createPayment(owner, lock, 280, 450);
+        put("network_id", network.networkId);
+        putSeed("ledger", network.ledgerKey);
+        putSeed("owner", owner);
+        put("committee", network.committee);
+        actual.put("partition_key", Long.toString(payment.spend().partitionKey()));
+        put("lock", lock.lock());
+        put("lock_id", lock.lock().computeId(network.networkId));
+        put("lock_proof", lock.proof());
+        put("spend", payment.spend());
+        put("spend_id", payment.id());
+        put("signed_spend", payment.signedSpend());
+        put("payment", payment);
+        putCertificates(payment, network.createPayment(owner, lock, 700, 100));
+
+        String text = actual.entrySet().stream().map(entry -> entry + "\n").reduce("", String::concat);
+        Files.writeString(Path.of("target/test-vectors.properties"), text);
+        assertThat(text).isEqualTo(Files.readString(VECTORS));
+    }
+
+    private void putCertificates(Payment payment, Payment conflicting) {
+        VoteTree tree = VoteTree.build(network.networkId, List.of(Hash.ZERO, payment.id(), network.networkId.value()));
+        List<Vote> votes = network.operatorKeys.stream()
+                .limit(3)
+                .map(key -> SignedRoot.sign(tree, key).getVote(1))
+                .toList();
+        Certificate certificate = new Certificate(payment.signedSpend(), votes);
+        Certificate second = network.certify(conflicting, 2, 3, 4);
+        put("vote_root", tree.getRoot());
+        put("certificate", certificate);
+        put("certificate_without_quorum", network.certify(payment, 0, 1, 1));
+        put("bundle", new CertificateBundle(List.of(certificate, second)));
+        put("evidence", Evidence.extract(certificate, second).getFirst());
+        put(
+                "evidence_of_two_operators",
+                new Evidence(
+                        payment.spend(),
+                        votes.getFirst(),
+                        second.spend(),
+                        second.votes().getLast()));
+    }
+}

@@ -1,0 +1,42 @@
+package org.signonce.protocol.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+
+class ByteReaderTest {
+    private static ByteReader createReader(String hex) {
+        return new ByteReader(new NetworkId(Hash.ZERO), HexFormat.of().parseHex(hex));
+    }
+
+    @Test
+    void readsVarintsAtEveryWidth() {
+        for (int bitCount = 0; bitCount < 64; bitCount++) {
+            long value = (1L << bitCount) - 1;
+            String hex = HexFormat.of()
+                    .formatHex(new ByteWriter(0).writeVarint(value).toByteArray());
+            assertThat(createReader(hex).readFully(ByteReader::readVarint)).isEqualTo(value);
+        }
+    }
+
+    @Test
+    void rejectsNonCanonicalInput() {
+        assertThatThrownBy(() -> createReader("8000").readVarint()).hasMessage("varint is not minimal");
+        assertThatThrownBy(() -> createReader("ffffffffffffffffff01").readVarint())
+                .hasMessage("varint exceeds 63 bits");
+        assertThatThrownBy(() -> createReader("0000").readFully(ByteReader::readVarint))
+                .hasMessageContaining("trailing");
+        assertThatThrownBy(() -> createReader("02").readBoolean()).isInstanceOf(DecodeException.class);
+        assertThatThrownBy(() -> createReader("01ff").readString("name", 9)).hasMessage("name is not valid UTF-8");
+    }
+
+    @Test
+    void rejectsCountLargerThanTheInputBeforeAllocating() {
+        assertThatThrownBy(() -> createReader("ffffffff07").readList("count", Integer.MAX_VALUE, Hash::readFrom))
+                .hasMessageContaining("truncated");
+    }
+}
