@@ -1,0 +1,52 @@
+package org.signonce.gateway;
+
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Committee;
+
+/**
+ * The tuning of one gateway. A configuration file overrides keys of {@link #DEFAULTS}.
+ *
+ * @param maxBatchSize the largest number of payments in one vote request
+ * @param batchIntervalMicros the least time between two batches of one committee, unless a batch is full
+ * @param replyLingerMillis how long a decided payment waits for the others of its request
+ * @param askAllGuarantors whether every operator is asked at once, not a quorum first
+ * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
+ * @param maxHedgeDelayMillis the longest such wait
+ * @param maxPaymentsInFlight the upper bound of the adaptive limit on undecided payments
+ * @param targetLatencyMillis the latency above which that limit decreases
+ * @param extraVoteAmount the amount from which {@code extraVotes} applies
+ * @param extraVotes the number of votes beyond the threshold that such a payment requires
+ * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
+ * @param maxOutboxBytes the outbox size at which payments are refused
+ */
+public record GatewayConfig(
+        int maxBatchSize,
+        int batchIntervalMicros,
+        int replyLingerMillis,
+        boolean askAllGuarantors,
+        int minHedgeDelayMillis,
+        int maxHedgeDelayMillis,
+        int maxPaymentsInFlight,
+        int targetLatencyMillis,
+        long extraVoteAmount,
+        int extraVotes,
+        int takeoverDelayMillis,
+        long maxOutboxBytes) {
+    public static final GatewayConfig DEFAULTS =
+            new GatewayConfig(512, 5_000, 25, true, 15, 80, 16_384, 120, 0, 0, 1_000, 16L << 30);
+
+    public GatewayConfig {
+        Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);
+        Arguments.requireInRange("batch_interval_micros", batchIntervalMicros, 0, 1_000_000);
+        Arguments.requirePositive("reply_linger_millis", replyLingerMillis);
+        Arguments.requirePositive("min_hedge_delay_millis", minHedgeDelayMillis);
+        Arguments.requireInRange("max_hedge_delay_millis", maxHedgeDelayMillis, minHedgeDelayMillis, 60_000);
+        Arguments.requirePositive("max_payments_in_flight", maxPaymentsInFlight);
+        Arguments.requirePositive("target_latency_millis", targetLatencyMillis);
+        Arguments.requireNonNegative("extra_vote_amount", extraVoteAmount);
+        Arguments.requireInRange("extra_votes", extraVotes, 0, Committee.MAX_SIZE);
+        Arguments.requireInRange("takeover_delay_millis", takeoverDelayMillis, 500, 3_600_000);
+        Arguments.requirePositive("max_outbox_bytes", maxOutboxBytes);
+    }
+}

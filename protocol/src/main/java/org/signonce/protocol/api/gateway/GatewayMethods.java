@@ -1,0 +1,56 @@
+package org.signonce.protocol.api.gateway;
+
+import java.util.List;
+import java.util.function.Function;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+
+/** The public methods of a gateway. A response lists one outcome per request, in request order. */
+public final class GatewayMethods {
+    public static final int MAX_BATCH_SIZE = 1024;
+
+    private static final Codec<List<SpendRequest>> SPEND_REQUESTS = createBatchCodec(SpendRequest::readFrom);
+    private static final Codec<List<SettlementOutcome>> SETTLEMENT_OUTCOMES =
+            createBatchCodec(SettlementOutcome::readFrom);
+
+    public static final Method<List<PaymentRequest>, List<PaymentOutcome>> SUBMIT_PAYMENTS = new Method<>(
+            400,
+            "gateway.submit_payments",
+            Access.PUBLIC,
+            createBatchCodec(PaymentRequest::readFrom),
+            createBatchCodec(PaymentOutcome::readFrom));
+
+    /** Reverses payments that a terminal did not accept. Repeat each one while its outcome is retryable. */
+    public static final Method<List<ReversalRequest>, List<SettlementOutcome>> REVERSE_PAYMENTS = new Method<>(
+            401,
+            "gateway.reverse_payments",
+            Access.PUBLIC,
+            createBatchCodec(ReversalRequest::readFrom),
+            SETTLEMENT_OUTCOMES);
+
+    /** Refunds accepted payments in full. Requires the merchant's own credential. */
+    public static final Method<List<SpendRequest>, List<SettlementOutcome>> REFUND_PAYMENTS =
+            new Method<>(402, "gateway.refund_payments", Access.PUBLIC, SPEND_REQUESTS, SETTLEMENT_OUTCOMES);
+
+    public static final Method<List<SpendRequest>, List<SettlementOutcome>> GET_PAYMENT_STATUS =
+            new Method<>(403, "gateway.get_payment_status", Access.PUBLIC, SPEND_REQUESTS, SETTLEMENT_OUTCOMES);
+
+    /** Returns the gateway's upper bound on ledger time in milliseconds, or fails with {@code UNAVAILABLE}. */
+    public static final Method<Empty, Long> GET_TIME_BOUND = new Method<>(
+            404,
+            "gateway.get_time_bound",
+            Access.PUBLIC,
+            Empty.CODEC,
+            new Codec<>(ByteWriter::writeVarint, ByteReader::readVarint));
+
+    private GatewayMethods() {}
+
+    private static <T extends Encodable> Codec<List<T>> createBatchCodec(Function<ByteReader, T> reader) {
+        return Codec.of(reader).toListCodec("batch size", MAX_BATCH_SIZE);
+    }
+}

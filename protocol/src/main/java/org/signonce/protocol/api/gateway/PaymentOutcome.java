@@ -1,0 +1,77 @@
+package org.signonce.protocol.api.gateway;
+
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+
+/**
+ * A gateway's answer to one {@link PaymentRequest}.
+ *
+ * @param refusal present exactly when the status is {@code REFUSED}
+ * @param certificate present only when the status is {@code ACCEPTED} and the request asked for it
+ */
+public record PaymentOutcome(
+        Status status,
+        @Nullable RefusalCode refusal,
+        @Nullable Certificate certificate) implements Encodable {
+    public static final PaymentOutcome ACCEPTED = new PaymentOutcome(Status.ACCEPTED, null, null);
+    public static final PaymentOutcome TIMED_OUT = new PaymentOutcome(Status.TIMED_OUT, null, null);
+    public static final PaymentOutcome PENDING = new PaymentOutcome(Status.PENDING, null, null);
+    public static final PaymentOutcome IN_PROGRESS = new PaymentOutcome(Status.IN_PROGRESS, null, null);
+
+    /** The order is the wire format. */
+    public enum Status {
+        /** The certificate is durable and will be settled. */
+        ACCEPTED,
+        /** This attempt will not be settled. */
+        REFUSED,
+        /** No quorum arrived in time, and this attempt will not be settled. */
+        TIMED_OUT,
+        /** Not accepted, but it may still be settled. A terminal reverses it; a wallet sends the same bytes again. */
+        PENDING,
+        /** Undecided when the rest of its batch was answered. Send the request again at once to await the outcome. */
+        IN_PROGRESS
+    }
+
+    public PaymentOutcome {
+        if ((refusal != null) != (status == Status.REFUSED) || (certificate != null && status != Status.ACCEPTED)) {
+            throw new IllegalArgumentException(
+                    "status %s does not match refusal %s or the certificate".formatted(status, refusal));
+        }
+    }
+
+    public static PaymentOutcome ofRefusal(RefusalCode refusal) {
+        return new PaymentOutcome(Status.REFUSED, refusal, null);
+    }
+
+    public static PaymentOutcome ofCertificate(Certificate certificate) {
+        return new PaymentOutcome(Status.ACCEPTED, null, certificate);
+    }
+
+    public static PaymentOutcome readFrom(ByteReader reader) {
+        return switch (OrdinalCodec.read(reader, "payment status", Status.class)) {
+            case ACCEPTED -> reader.readBoolean() ? ofCertificate(Certificate.readFrom(reader)) : ACCEPTED;
+            case REFUSED -> ofRefusal(RefusalCode.readFrom(reader));
+            case TIMED_OUT -> TIMED_OUT;
+            case PENDING -> PENDING;
+            case IN_PROGRESS -> IN_PROGRESS;
+        };
+    }
+
+    public boolean isAccepted() {
+        return status == Status.ACCEPTED;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        OrdinalCodec.write(writer, status);
+        if (refusal != null) {
+            writer.write(refusal);
+        } else if (isAccepted()) {
+            writer.writeOptional(certificate);
+        }
+    }
+}
