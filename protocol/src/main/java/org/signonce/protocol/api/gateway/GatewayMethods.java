@@ -14,7 +14,6 @@ import org.signonce.protocol.rpc.Method;
 public final class GatewayMethods {
     public static final int MAX_BATCH_SIZE = 1024;
 
-    private static final Codec<List<SpendRequest>> SPEND_REQUESTS = createBatchCodec(SpendRequest::readFrom);
     private static final Codec<List<SettlementOutcome>> SETTLEMENT_OUTCOMES =
             createBatchCodec(SettlementOutcome::readFrom);
 
@@ -33,12 +32,20 @@ public final class GatewayMethods {
             createBatchCodec(ReversalRequest::readFrom),
             SETTLEMENT_OUTCOMES);
 
-    /** Refunds accepted payments in full. Requires the merchant's own credential. */
-    public static final Method<List<SpendRequest>, List<SettlementOutcome>> REFUND_PAYMENTS =
-            new Method<>(402, "gateway.refund_payments", Access.PUBLIC, SPEND_REQUESTS, SETTLEMENT_OUTCOMES);
+    /** Refunds settled payments. Requires the merchant's own credential. */
+    public static final Method<List<RefundRequest>, List<SettlementOutcome>> REFUND_PAYMENTS = new Method<>(
+            402,
+            "gateway.refund_payments",
+            Access.PUBLIC,
+            createBatchCodec(RefundRequest::readFrom),
+            SETTLEMENT_OUTCOMES);
 
-    public static final Method<List<SpendRequest>, List<SettlementOutcome>> GET_PAYMENT_STATUS =
-            new Method<>(403, "gateway.get_payment_status", Access.PUBLIC, SPEND_REQUESTS, SETTLEMENT_OUTCOMES);
+    public static final Method<List<StatusRequest>, List<SettlementOutcome>> GET_PAYMENT_STATUS = new Method<>(
+            403,
+            "gateway.get_payment_status",
+            Access.PUBLIC,
+            createBatchCodec(StatusRequest::readFrom),
+            SETTLEMENT_OUTCOMES);
 
     /** Returns the gateway's upper bound on ledger time in milliseconds, or fails with {@code UNAVAILABLE}. */
     public static final Method<Empty, Long> GET_TIME_BOUND = new Method<>(

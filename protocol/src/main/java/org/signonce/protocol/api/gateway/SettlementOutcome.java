@@ -10,8 +10,9 @@ import org.signonce.protocol.codec.Encodable;
  * A gateway's answer to a reversal, a refund or a status query: the spend's state on the ledger, or a refusal.
  *
  * @param refusal present exactly when the state is {@code REFUSED}
+ * @param refundedAmount in the answer to a status query, the sum that the payee was ordered to pay back; otherwise 0
  */
-public record SettlementOutcome(State state, @Nullable RefusalCode refusal) implements Encodable {
+public record SettlementOutcome(State state, @Nullable RefusalCode refusal, long refundedAmount) implements Encodable {
     /** The order is the wire format. */
     public enum State {
         /** The gateway refused the request; it says nothing about the spend. */
@@ -27,7 +28,9 @@ public record SettlementOutcome(State state, @Nullable RefusalCode refusal) impl
         /** Reversed before the payee was credited. A certificate credits the owner. */
         VOIDED,
         /** Reversed after the payee was credited. The ledger moves the amount from the payee to the owner. */
-        REFUND_DUE
+        REFUND_DUE,
+        /** Answers a refund: the ledger has recorded it. */
+        REFUNDED
     }
 
     public SettlementOutcome {
@@ -37,16 +40,18 @@ public record SettlementOutcome(State state, @Nullable RefusalCode refusal) impl
     }
 
     public static SettlementOutcome ofState(State state) {
-        return new SettlementOutcome(state, null);
+        return new SettlementOutcome(state, null, 0);
     }
 
     public static SettlementOutcome ofRefusal(RefusalCode refusal) {
-        return new SettlementOutcome(State.REFUSED, refusal);
+        return new SettlementOutcome(State.REFUSED, refusal, 0);
     }
 
     public static SettlementOutcome readFrom(ByteReader reader) {
         State state = OrdinalCodec.read(reader, "settlement state", State.class);
-        return state == State.REFUSED ? ofRefusal(RefusalCode.readFrom(reader)) : ofState(state);
+        return state == State.REFUSED
+                ? ofRefusal(RefusalCode.readFrom(reader))
+                : new SettlementOutcome(state, null, reader.readVarint());
     }
 
     /** Returns whether the ledger has given a receipt for a reversal of the spend. */
@@ -64,6 +69,8 @@ public record SettlementOutcome(State state, @Nullable RefusalCode refusal) impl
         OrdinalCodec.write(writer, state);
         if (refusal != null) {
             writer.write(refusal);
+        } else {
+            writer.writeVarint(refundedAmount);
         }
     }
 }
