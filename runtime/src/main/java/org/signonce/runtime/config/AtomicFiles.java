@@ -1,0 +1,85 @@
+package org.signonce.runtime.config;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+
+/** Durable, atomic writes of small text files, such as configurations and keys. */
+public final class AtomicFiles {
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+
+    private AtomicFiles() {}
+
+    /** Creates or replaces a world-readable file, and creates its directory if needed. */
+    public static void writePublic(Path path, String content) {
+        write(path, content, "rw-r--r--");
+    }
+
+    /** Creates or replaces a file that only its owner can read at any time, and creates its directory if needed. */
+    public static void writePrivate(Path path, String content) {
+        write(path, content, "rw-------");
+    }
+
+    public static String readPublic(Path path) {
+        try {
+            return Files.readString(path);
+        } catch (IOException exception) {
+            throw new ConfigException("cannot read %s: %s".formatted(path, exception), exception);
+        }
+    }
+
+    /** Reads a secret, and refuses a file that its group or other users can access. */
+    public static String readPrivate(Path path) {
+        try {
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+            if (!OWNER_ONLY.containsAll(permissions)) {
+                throw new ConfigException(
+                        "key file %s has permissions %s; run chmod 600 on it"
+                                .formatted(path, PosixFilePermissions.toString(permissions)),
+                        null);
+            }
+        } catch (IOException exception) {
+            throw new ConfigException("cannot read %s: %s".formatted(path, exception), exception);
+        }
+        return readPublic(path);
+    }
+
+    /** Creates {@code directory} and its missing ancestors, and fsyncs each new directory entry. */
+    public static void createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            syncPath(parent);
+        }
+    }
+
+    /** Fsyncs a file or directory. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static void write(Path path, String content, String permissions) {
+        Path directory = path.toAbsolutePath().resolveSibling(".").normalize();
+        try {
+            createDirectories(directory);
+            // Files.createTempFile creates the file with mode 600.
+            Path temporaryPath = Files.createTempFile(directory, ".", ".partial");
+            Files.writeString(temporaryPath, content);
+            Files.setPosixFilePermissions(temporaryPath, PosixFilePermissions.fromString(permissions));
+            syncPath(temporaryPath);
+            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+            syncPath(directory);
+        } catch (IOException exception) {
+            throw new ConfigException("cannot write %s: %s".formatted(path, exception), exception);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package org.signonce.runtime.directory;
+
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * The public description of a network ({@code network.json}) and its static routing.
+ *
+ * <p>The key spaces of the genesis committees are laid end to end in ID order, and each tier divides that line into
+ * equal contiguous ranges, so a node of one tier talks to few nodes of the next. A committee registered later shares the
+ * ranges of the genesis committee whose ID is congruent modulo the number of genesis committees.
+ *
+ * @param committees the genesis committees; the list never changes, because routing depends on its size
+ * @param ledgerPartitions the list never changes size
+ */
+public record NetworkDirectory(
+        NetworkParameters parameters,
+        List<Organization> organizations,
+        List<Operator> operators,
+        List<Committee> committees,
+        List<LedgerPartition> ledgerPartitions,
+        List<GatewayGroup> gatewayGroups,
+        List<WatchtowerGroup> watchtowerGroups) {
+
+    /** A party that runs servers, and the PEM certificate of the CA that issues their TLS certificates. */
+    public record Organization(String name, String caCertificate) {}
+
+    /** A guarantor: its organization, its voting key and the nodes that serve its shard map. */
+    public record Operator(String organization, PublicKey key, List<Endpoint> seedEndpoints) {
+        public Operator {
+            seedEndpoints = List.copyOf(seedEndpoints);
+        }
+    }
+
+    /** The nodes of one ledger partition. {@code mirror} is null for a partition without one. */
+    public record LedgerPartition(
+            Endpoint primary, @Nullable Endpoint mirror) {}
+
+    /** Gateways of one acquirer that replicate one another's outboxes. */
+    public record GatewayGroup(List<Endpoint> members) {
+        public GatewayGroup {
+            members = List.copyOf(members);
+        }
+    }
+
+    /** Watchtowers that each receive every vote of one key range. */
+    public record WatchtowerGroup(List<Endpoint> members) {
+        public WatchtowerGroup {
+            members = List.copyOf(members);
+        }
+    }
+
+    public NetworkDirectory {
+        organizations = List.copyOf(organizations);
+        operators = List.copyOf(operators);
+        committees = List.copyOf(committees);
+        ledgerPartitions = List.copyOf(ledgerPartitions);
+        gatewayGroups = List.copyOf(gatewayGroups);
+        watchtowerGroups = List.copyOf(watchtowerGroups);
+        if (committees.isEmpty()) {
+            throw new IllegalArgumentException("committees must not be empty");
+        }
+    }
+
+    public static NetworkDirectory read(Path path) {
+        return Json.read(path, NetworkDirectory.class);
+    }
+
+    /** Returns the PEM CA certificate of each organization, by name. */
+    public Map<String, String> getCaCertificates() {
+        Map<String, String> certificates = new LinkedHashMap<>();
+        organizations.forEach(organization -> certificates.put(organization.name(), organization.caCertificate()));
+        return certificates;
+    }
+
+    public Optional<Operator> findOperator(PublicKey key) {
+        return operators.stream().filter(operator -> operator.key().equals(key)).findFirst();
+    }
+
+    public Optional<Operator> findOperator(String organization) {
+        return operators.stream()
+                .filter(operator -> operator.organization().equals(organization))
+                .findFirst();
+    }
+
+    /** Returns the genesis committee with this ID. */
+    public Optional<Committee> findCommittee(int committeeId) {
+        return committees.stream()
+                .filter(committee -> committee.id() == committeeId)
+                .findFirst();
+    }
+
+    /** Returns the index of the ledger partition that holds the locks of {@code partitionKey}. */
+    public int getLedgerPartitionIndex(long partitionKey) {
+        return getRangeIndex(partitionKey, ledgerPartitions.size());
+    }
+
+    /** Returns the index of the ledger partition that holds the balance and bond of {@code account}. */
+    public int getAccountPartitionIndex(PublicKey account) {
+        return (int) ((PartitionKey.hashKey(parameters.networkId(), account) * ledgerPartitions.size()) >>> 32);
+    }
+
+    /** Returns the index of the preferred gateway group for {@code partitionKey}. */
+    public int getGatewayGroupIndex(long partitionKey) {
+        return getRangeIndex(partitionKey, gatewayGroups.size());
+    }
+
+    /** Returns the index of the preferred member within the preferred gateway group. */
+    public int getGatewayMemberIndex(long partitionKey) {
+        int memberCount =
+                gatewayGroups.get(getGatewayGroupIndex(partitionKey)).members().size();
+        return getRangeIndex(partitionKey, gatewayGroups.size() * memberCount) % memberCount;
+    }
+
+    /** Returns the index of the watchtower group that receives the votes of {@code partitionKey}. */
+    public int getWatchtowerGroupIndex(long partitionKey) {
+        return getRangeIndex(partitionKey, watchtowerGroups.size());
+    }
+
+    /** Returns which of {@code rangeCount} equal contiguous ranges holds {@code partitionKey}. */
+    public int getRangeIndex(long partitionKey, int rangeCount) {
+        if (rangeCount < 1) {
+            throw new IllegalArgumentException("rangeCount must be positive, got " + rangeCount);
+        }
+        long committeeIndex = PartitionKey.getCommitteeId(partitionKey) % committees.size();
+        long scaledOwnerHash = (PartitionKey.getKeyHash(partitionKey) * rangeCount) >>> 32;
+        return (int) ((committeeIndex * rangeCount + scaledOwnerHash) / committees.size());
+    }
+}

@@ -1,0 +1,17 @@
+package org.signonce.runtime.rpc;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sender of a request.
+ *
+ * @param organization the organization whose CA issued the caller's certificate, or null for an anonymous caller
+ * @param name the common name in that certificate, or null for an anonymous caller
+ * @param connectionId identifies the connection within this process, for per-client limits
+ */
+public record Caller(
+        @Nullable String organization, @Nullable String name, long connectionId) {
+    public boolean isAnonymous() {
+        return organization == null;
+    }
+}

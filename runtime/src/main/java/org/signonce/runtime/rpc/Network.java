@@ -1,0 +1,35 @@
+package org.signonce.runtime.rpc;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.signonce.protocol.rpc.Method;
+
+/**
+ * Request/response RPC. Connections open on first use. The network never retries a call, but a handler must tolerate
+ * requests that are lost, delayed, duplicated or reordered: requests to one endpoint arrive in call order only while one
+ * connection lasts.
+ */
+public interface Network {
+    /** The largest encoded request or response. */
+    int MAX_MESSAGE_BYTES = 8 << 20;
+
+    /** Serves {@code method}. Each method ID may be registered once. */
+    <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler);
+
+    /** Encodes and sends {@code request}; {@code callback} runs exactly once, at the latest after {@code timeout}. */
+    default <Q, R> void call(
+            Endpoint endpoint, Method<Q, R> method, Q request, Duration timeout, Consumer<CallResult<R>> callback) {
+        call(endpoint, EncodedRequest.of(method, request), timeout, callback);
+    }
+
+    /** Sends an encoded request; {@code callback} runs exactly once, at the latest after {@code timeout}. */
+    <R> void call(Endpoint endpoint, EncodedRequest<R> request, Duration timeout, Consumer<CallResult<R>> callback);
+
+    /**
+     * Trusts the CA of an organization that joined after this environment started. An organization that is already
+     * trusted keeps its CA.
+     *
+     * @throws IllegalArgumentException if {@code caCertificatePem} is not a certificate
+     */
+    void trustOrganization(String organization, String caCertificatePem);
+}
