@@ -28,7 +28,10 @@ public enum RefusalCode implements Encodable {
     NO_TIME_BOUND(17, true, "the receiver has no bound on ledger time"),
     QUORUM_UNAVAILABLE(18, true, "too few guarantors are available for a quorum"),
     OVERLOADED(19, true, "the node is overloaded"),
-    UNAVAILABLE(20, true, "the node cannot serve the request now");
+    UNAVAILABLE(20, true, "the node cannot serve the request now"),
+    NOT_SETTLED(21, true, "the payment to refund has not credited its payee"),
+    REFUND_LIMIT_EXCEEDED(22, false, "the refunds would exceed the payment's amount"),
+    REVERSAL_KEY_UNREGISTERED(23, true, "the merchant has not registered its acquirer's reversal key");
 
     private static final @Nullable RefusalCode[] BY_ID = new RefusalCode[256];
 
