@@ -1,0 +1,139 @@
+package org.signonce.client.guarantor;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.VoteRefusal;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/** One call of {@link GuarantorClient#requestVotes}: splits the payments by shard and follows redirects. */
+final class VoteCall {
+    private static final int MAX_ATTEMPTS = 5;
+    private static final long FIRST_RETRY_DELAY_MILLIS = 10;
+
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final OperatorRouter router;
+    private final List<Payment> payments;
+    private final long deadlineMillis;
+    private final Consumer<List<VoteOutcome>> callback;
+
+    VoteCall(
+            Environment environment,
+            NetworkId networkId,
+            OperatorRouter router,
+            List<Payment> payments,
+            Duration timeout,
+            Consumer<List<VoteOutcome>> callback) {
+        this.environment = environment;
+        this.networkId = networkId;
+        this.router = router;
+        this.payments = List.copyOf(payments);
+        this.deadlineMillis = environment.getMonotonicMillis() + timeout.toMillis();
+        this.callback = callback;
+    }
+
+    void start() {
+        sendByShard(IntStream.range(0, payments.size()).boxed().toList(), 1);
+    }
+
+    private void sendByShard(List<Integer> indexes, int attempt) {
+        Map<Integer, List<Integer>> indexesByShard = new TreeMap<>();
+        for (Integer index : indexes) {
+            int shardIndex = router.findShardIndex(payments.get(index).spend().partitionKey());
+            indexesByShard.computeIfAbsent(shardIndex, _ -> new ArrayList<>()).add(index);
+        }
+        indexesByShard.forEach((shardIndex, shardIndexes) -> {
+            for (int start = 0; start < shardIndexes.size(); start += VoteRequest.MAX_PAYMENTS) {
+                int end = Math.min(shardIndexes.size(), start + VoteRequest.MAX_PAYMENTS);
+                send(router.getEndpoint(shardIndex), shardIndexes.subList(start, end), attempt);
+            }
+        });
+    }
+
+    private void send(Endpoint endpoint, List<Integer> indexes, int attempt) {
+        long routingVersion = router.getVersion();
+        VoteRequest request = new VoteRequest(
+                routingVersion, indexes.stream().map(payments::get).toList());
+        Duration timeout = Duration.ofMillis(Math.max(1, deadlineMillis - environment.getMonotonicMillis()));
+        environment.getNetwork().call(endpoint, GuarantorMethods.VOTE, request, timeout, result -> {
+            switch (result) {
+                case CallResult.Success<VoteResponse> success ->
+                    handleResponse(success.value(), indexes, routingVersion, attempt);
+                case CallResult.Failure<VoteResponse> failure -> {
+                    router.refresh();
+                    boolean overloaded = failure.code() == ErrorCode.OVERLOADED;
+                    refuseAll(indexes, overloaded ? RefusalCode.OVERLOADED : RefusalCode.UNAVAILABLE);
+                }
+            }
+        });
+    }
+
+    private void handleResponse(VoteResponse response, List<Integer> indexes, long routingVersion, int attempt) {
+        if (response.routingTable() != null) {
+            router.update(response.routingTable());
+        }
+        List<Hash> spendIds =
+                indexes.stream().map(index -> payments.get(index).id()).toList();
+        SignedRoot root = response.buildSignedRoot(networkId, router.getOperatorKey(), spendIds);
+        List<VoteRefusal> refusals = response.refusals();
+        List<VoteOutcome> outcomes = new ArrayList<>(indexes.size());
+        List<Integer> retryIndexes = new ArrayList<>();
+        int refusalCount = 0;
+        for (int position = 0; position < indexes.size(); position++) {
+            int index = indexes.get(position);
+            if (refusalCount < refusals.size() && refusals.get(refusalCount).index() == position) {
+                VoteRefusal refusal = refusals.get(refusalCount++);
+                if (refusal.code() == RefusalCode.WRONG_SHARD || refusal.code() == RefusalCode.UNAVAILABLE) {
+                    retryIndexes.add(index);
+                } else {
+                    outcomes.add(new VoteOutcome.Refused(index, refusal.code(), refusal.conflictingSpendId()));
+                }
+            } else if (root == null) {
+                outcomes.add(new VoteOutcome.Refused(index, RefusalCode.UNAVAILABLE, null));
+            } else {
+                outcomes.add(new VoteOutcome.Voted(index, root.getVote(position - refusalCount)));
+            }
+        }
+        if (!outcomes.isEmpty()) {
+            callback.accept(outcomes);
+        }
+        if (!retryIndexes.isEmpty()) {
+            retry(retryIndexes, router.getVersion() > routingVersion, attempt);
+        }
+    }
+
+    /** Follows a redirect at once; otherwise the shard is between two configurations, so the delay doubles. */
+    private void retry(List<Integer> indexes, boolean redirected, int attempt) {
+        long delayMillis = redirected ? 0 : FIRST_RETRY_DELAY_MILLIS << (attempt - 1);
+        if (!redirected) {
+            router.refresh();
+        }
+        if (attempt >= MAX_ATTEMPTS || environment.getMonotonicMillis() + delayMillis >= deadlineMillis) {
+            refuseAll(indexes, RefusalCode.UNAVAILABLE);
+        } else {
+            environment.schedule(Duration.ofMillis(delayMillis), () -> sendByShard(indexes, attempt + 1));
+        }
+    }
+
+    private void refuseAll(List<Integer> indexes, RefusalCode code) {
+        callback.accept(indexes.stream()
+                .<VoteOutcome>map(index -> new VoteOutcome.Refused(index, code, null))
+                .toList());
+    }
+}

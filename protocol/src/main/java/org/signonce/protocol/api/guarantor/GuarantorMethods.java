@@ -1,0 +1,34 @@
+package org.signonce.protocol.api.guarantor;
+
+import java.util.List;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+
+/** The public methods of a guarantor node. */
+public final class GuarantorMethods {
+    /** Asks the primary of a shard to vote. Idempotent: the same spend gets a vote again while its record is exact. */
+    public static final Method<VoteRequest, VoteResponse> VOTE = new Method<>(
+            100, "guarantor.vote", Access.PUBLIC, Codec.of(VoteRequest::readFrom), Codec.of(VoteResponse::readFrom));
+
+    /** Returns the routing table as the called node knows it. */
+    public static final Method<Empty, RoutingTable> GET_ROUTING_TABLE = new Method<>(
+            101, "guarantor.get_routing_table", Access.PUBLIC, Empty.CODEC, Codec.of(RoutingTable::readFrom));
+
+    /**
+     * Returns, for each lock, the end of its highest recorded range, or 0. Fails with {@code UNAVAILABLE} on a node that
+     * is not the primary of the partition key.
+     */
+    public static final Method<OffsetRequest, List<Long>> GET_OFFSETS = new Method<>(
+            102,
+            "guarantor.get_offsets",
+            Access.PUBLIC,
+            Codec.of(OffsetRequest::readFrom),
+            new Codec<Long>(ByteWriter::writeVarint, ByteReader::readVarint)
+                    .toListCodec("offset count", OffsetRequest.MAX_LOCKS));
+
+    private GuarantorMethods() {}
+}
