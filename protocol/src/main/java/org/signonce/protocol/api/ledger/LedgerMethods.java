@@ -1,0 +1,107 @@
+package org.signonce.protocol.api.ledger;
+
+import java.time.Duration;
+import java.util.List;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+
+/** The public methods of a ledger partition. Every answer reflects only durable state. */
+public final class LedgerMethods {
+    /** The most certificates or operations in one submission. */
+    public static final int MAX_ITEMS = CertificateBundle.MAX_CERTIFICATES;
+
+    public static final int MAX_SUBMISSION_BYTES = 4 << 20;
+
+    /** The most spends, locks or pieces of evidence in one query or its answer. */
+    public static final int MAX_QUERY_ITEMS = 64;
+
+    /** The longest time for which the ledger holds a long poll. */
+    public static final Duration MAX_POLL_DURATION = Duration.ofSeconds(5);
+
+    public static final Codec<Long> NUMBER_CODEC = new Codec<>(ByteWriter::writeVarint, ByteReader::readVarint);
+
+    /** Submissions stay encoded until a worker thread decodes them, and the log stores them as they are. */
+    private static final Codec<byte[]> SUBMISSION =
+            new Codec<>(ByteWriter::writeBytes, reader -> reader.readBytes("submission", MAX_SUBMISSION_BYTES));
+
+    private static final Codec<Receipt> RECEIPT = Codec.of(Receipt::readFrom);
+    private static final Codec<PageRequest> PAGE_REQUEST = Codec.of(PageRequest::readFrom);
+    private static final Codec<List<Spend>> SPENDS =
+            Codec.of(Spend::readFrom).toListCodec("spend count", MAX_QUERY_ITEMS);
+
+    /** Takes an encoded {@link CertificateBundle}. */
+    public static final Method<byte[], Receipt> SUBMIT_CERTIFICATES =
+            define(300, "submit_certificates", SUBMISSION, RECEIPT);
+
+    /** Takes the encoding of {@link SignedOperation#LIST_CODEC}. */
+    public static final Method<byte[], Receipt> SUBMIT_OPERATIONS =
+            define(301, "submit_operations", SUBMISSION, RECEIPT);
+
+    /** Takes one encoded {@link Evidence}. */
+    public static final Method<byte[], Receipt> SUBMIT_EVIDENCE = define(302, "submit_evidence", SUBMISSION, RECEIPT);
+
+    /** Takes a fresh nonce. */
+    public static final Method<Hash, TimeReply> GET_TIME =
+            define(310, "get_time", Hash.CODEC, Codec.of(TimeReply::readFrom));
+
+    /** A long poll that ends when the sealed height has reached the argument. */
+    public static final Method<Long, PartitionStatus> GET_STATUS =
+            define(311, "get_status", NUMBER_CODEC, Codec.of(PartitionStatus::readFrom));
+
+    /** Takes a height. The header's status is {@code CONFIRMED} once the batch is. */
+    public static final Method<Long, SealedBatch> GET_BATCH =
+            define(312, "get_batch", NUMBER_CODEC, Codec.of(SealedBatch::readFrom));
+
+    public static final Method<PageRequest, ExportPage> EXPORT_BATCH =
+            define(313, "export_batch", PAGE_REQUEST, Codec.of(ExportPage::readFrom));
+
+    public static final Method<PublicKey, AccountStatus> GET_ACCOUNT =
+            define(314, "get_account", PublicKey.CODEC, Codec.of(AccountStatus::readFrom));
+
+    /** Takes a lock ID, and finds fully spent and reclaimed locks too. */
+    public static final Method<Hash, LockStatus> GET_LOCK =
+            define(315, "get_lock", Hash.CODEC, Codec.of(LockStatus::readFrom));
+
+    public static final Method<OwnerLocksRequest, OwnerLocksPage> GET_OWNER_LOCKS =
+            define(316, "get_owner_locks", Codec.of(OwnerLocksRequest::readFrom), Codec.of(OwnerLocksPage::readFrom));
+
+    /** The cursor is the page index. */
+    public static final Method<PageRequest, LockIdPage> GET_LOCK_IDS =
+            define(317, "get_lock_ids", PAGE_REQUEST, Codec.of(LockIdPage::readFrom));
+
+    public static final Method<List<Spend>, List<SpendStatus>> GET_SPEND_STATUSES = define(
+            318,
+            "get_spend_statuses",
+            SPENDS,
+            Codec.of(SpendStatus::readFrom).toListCodec("status count", MAX_QUERY_ITEMS));
+
+    /** Returns, for each spend, up to four settled certificates that conflict with it. */
+    public static final Method<List<Spend>, CertificateBundle> FIND_CONFLICTS =
+            define(319, "find_conflicts", SPENDS, CertificateBundle.CODEC);
+
+    public static final Method<Empty, Registry> GET_REGISTRY =
+            define(320, "get_registry", Empty.CODEC, Codec.of(Registry::readFrom));
+
+    /** Takes an operator's key. Only partition 0 holds bonds. */
+    public static final Method<PublicKey, BondStatus> GET_BOND =
+            define(321, "get_bond", PublicKey.CODEC, Codec.of(BondStatus::readFrom));
+
+    /** A long poll for this partition's evidence, from the index given as the argument on. */
+    public static final Method<Long, List<Evidence>> POLL_EVIDENCE =
+            define(322, "poll_evidence", NUMBER_CODEC, Evidence.CODEC.toListCodec("evidence count", MAX_QUERY_ITEMS));
+
+    private LedgerMethods() {}
+
+    private static <Q, R> Method<Q, R> define(int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
+        return new Method<>(id, "ledger." + name, Access.PUBLIC, requestCodec, responseCodec);
+    }
+}

@@ -1,0 +1,200 @@
+package org.signonce.protocol.api.ledger;
+
+import java.util.List;
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** An order to the ledger. {@link SignedOperation} adds the signer, on whose behalf it runs. */
+public sealed interface Operation extends Encodable {
+    static Operation readFrom(ByteReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case Issue.TAG -> new Issue(PublicKey.readFrom(reader), reader.readVarint());
+            case Transfer.TAG -> new Transfer(PublicKey.readFrom(reader), reader.readVarint());
+            case FundLocks.TAG ->
+                new FundLocks(reader.readList("lock count", FundLocks.MAX_LOCKS, LockOrder::readFrom));
+            case Reclaim.TAG -> new Reclaim(Committee.readId(reader), Hash.readFrom(reader));
+            case Reverse.TAG -> new Reverse(Spend.readFrom(reader));
+            case Refund.TAG -> new Refund(Spend.readFrom(reader), reader.readVarint());
+            case PostBond.TAG -> new PostBond(PublicKey.readFrom(reader), reader.readVarint());
+            case ReleaseBond.TAG -> new ReleaseBond(PublicKey.readFrom(reader));
+            case RegisterReversalKey.TAG -> new RegisterReversalKey(PublicKey.readFrom(reader));
+            case RegisterOperator.TAG -> new RegisterOperator(OperatorRecord.readFrom(reader));
+            case RegisterCommittee.TAG -> new RegisterCommittee(Committee.readFrom(reader));
+            case RetireCommittee.TAG -> new RetireCommittee(Committee.readId(reader));
+            default -> throw new DecodeException("unknown operation tag " + tag);
+        };
+    }
+
+    /** Creates money in {@code account}, where it is usable at once. The issuer signs. */
+    record Issue(PublicKey account, long amount) implements Operation {
+        private static final int TAG = 1;
+
+        public Issue {
+            Arguments.requirePositive("amount", amount);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(account).writeVarint(amount);
+        }
+    }
+
+    /** Debits the signer's account and credits {@code payee} at the end of the batch. */
+    record Transfer(PublicKey payee, long amount) implements Operation {
+        private static final int TAG = 2;
+
+        public Transfer {
+            Arguments.requirePositive("amount", amount);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(payee).writeVarint(amount);
+        }
+    }
+
+    /**
+     * Debits the signer's account and creates all of the locks, or none, in the batch of the decision. {@link
+     * SignedOperation#getFundedLocks} returns them.
+     */
+    record FundLocks(List<LockOrder> orders) implements Operation {
+        public static final int MAX_LOCKS = 1024;
+        private static final int TAG = 3;
+
+        public FundLocks {
+            orders = List.copyOf(orders);
+            Arguments.requireInRange("lock count", orders.size(), 1, MAX_LOCKS);
+            Arguments.requirePositive("total amount", sumAmounts(orders));
+        }
+
+        private static long sumAmounts(List<LockOrder> orders) {
+            return orders.stream().mapToLong(LockOrder::amount).reduce(0, Math::addExact);
+        }
+
+        public long getTotalAmount() {
+            return sumAmounts(orders);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeList(orders);
+        }
+    }
+
+    /**
+     * Credits the signer's account with what is unspent in its lock, in the first batch at or past the fallback time.
+     * It may be sent at any time before that, and the lock stays spendable until it runs.
+     */
+    record Reclaim(int committeeId, Hash lockId) implements Operation {
+        private static final int TAG = 4;
+
+        public Reclaim {
+            Arguments.requireInRange("committeeId", committeeId, 0, Committee.MAX_ID);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(committeeId).write(lockId);
+        }
+    }
+
+    /** Cancels a spend to an account, once per spend. The payee or its reversal key signs. */
+    record Reverse(Spend spend) implements Operation {
+        private static final int TAG = 5;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(spend);
+        }
+    }
+
+    /** Pays part or all of a settled spend back to its owner's account. The payee or its reversal key signs. */
+    record Refund(Spend spend, long amount) implements Operation {
+        private static final int TAG = 6;
+
+        public Refund {
+            Arguments.requirePositive("amount", amount);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(spend).writeVarint(amount);
+        }
+    }
+
+    /** Debits the signer's account and adds the amount to the bond of {@code operator}. */
+    record PostBond(PublicKey operator, long amount) implements Operation {
+        private static final int TAG = 7;
+
+        public PostBond {
+            Arguments.requirePositive("amount", amount);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(operator).writeVarint(amount);
+        }
+    }
+
+    /** Credits an operator's account with its bond, once all its committees are retired. The issuer signs. */
+    record ReleaseBond(PublicKey operator) implements Operation {
+        private static final int TAG = 8;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(operator);
+        }
+    }
+
+    /** Lets {@code reversalKey} reverse and refund payments to the signer from the next batch on, replacing any other. */
+    record RegisterReversalKey(PublicKey reversalKey) implements Operation {
+        private static final int TAG = 9;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(reversalKey);
+        }
+    }
+
+    /** Admits an operator. The issuer signs. */
+    record RegisterOperator(OperatorRecord operator) implements Operation {
+        private static final int TAG = 10;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(operator);
+        }
+    }
+
+    /** Adds a committee of registered operators, which locks may name from the next batch on. The issuer signs. */
+    record RegisterCommittee(Committee committee) implements Operation {
+        private static final int TAG = 11;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(committee);
+        }
+    }
+
+    /** Closes a committee to new locks from the next batch on; its locks stay spendable. The issuer signs. */
+    record RetireCommittee(int committeeId) implements Operation {
+        private static final int TAG = 12;
+
+        public RetireCommittee {
+            Arguments.requireInRange("committeeId", committeeId, 0, Committee.MAX_ID);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(committeeId);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package org.signonce.protocol.api.ledger;
+
+import java.util.List;
+import java.util.Locale;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.codec.Encodable;
+
+/** What the ledger decided about one certificate, operation or piece of evidence. IDs and names are stable. */
+public enum Outcome implements Encodable {
+    /** The operation or evidence took effect. */
+    APPLIED(1),
+    /** The inputs are spent, and the payee's account or new lock receives the amount. */
+    SETTLED(2),
+    /** The inputs are spent. The new lock's terms were invalid, so its owner's account receives the amount. */
+    SETTLED_TO_ACCOUNT(3),
+    /** The inputs are spent. The spend was voided earlier, so the owner's account receives the amount. */
+    RETURNED(4),
+    /** An input overlaps a settled spend. The amount is a claim against the equivocators' bonds. */
+    CLAIMED(5),
+    /** An input overlaps a settled spend, and the spend was voided earlier: it yields evidence but no claim. */
+    CLAIM_VOIDED(6),
+    /** A reversal that arrived before the payee was credited. A later certificate credits the owner. */
+    VOIDED(7),
+    /** A reversal that arrived after the payee was credited. The payee's account pays the amount back. */
+    REFUND_DUE(8),
+
+    /** A lock was reclaimed before the certificate arrived. */
+    LOCK_RECLAIMED(32),
+    INVALID_SIGNATURE(33),
+    INSUFFICIENT_VOTES(34),
+    UNKNOWN_COMMITTEE(35),
+    UNKNOWN_LOCK(36),
+    LOCK_MISMATCH(37),
+    RANGE_OUT_OF_BOUNDS(38),
+    WRONG_PARTITION(39),
+    /** The signer lacks the authority, or its reversal key has not yet reached this partition. */
+    UNAUTHORIZED(40),
+    INSUFFICIENT_FUNDS(41),
+    /** The committee of a new lock is unknown or retired, or the fallback time has passed. */
+    INVALID_TERMS(42),
+    ALREADY_REGISTERED(43),
+    UNKNOWN_OPERATOR(44),
+    /** A refund exceeds what remains of the payment, or an issue exceeds the money supply limit. */
+    LIMIT_EXCEEDED(45),
+    /** A refund names a spend that has not credited its payee. */
+    NOT_SETTLED(46),
+    /** A reversal or refund names a spend to a new lock. */
+    IRREVERSIBLE(47),
+    /** The operator is convicted, or belongs to a committee that is not retired. */
+    BOND_FROZEN(48),
+    INVALID_EVIDENCE(49);
+
+    private static final int FIRST_REFUSAL_ID = 32;
+    private static final List<Outcome> VALUES = List.of(values());
+
+    private final int id;
+
+    Outcome(int id) {
+        this.id = id;
+    }
+
+    public static Outcome readFrom(ByteReader reader) {
+        int id = reader.readByte();
+        for (Outcome outcome : VALUES) {
+            if (outcome.id == id) {
+                return outcome;
+            }
+        }
+        throw new DecodeException("unknown ledger outcome " + id);
+    }
+
+    /** Returns whether the item was refused, and so moved no value. */
+    public boolean isRefusal() {
+        return id >= FIRST_REFUSAL_ID;
+    }
+
+    /** Returns the name used in JSON and metrics, such as {@code refund_due}. */
+    public String getExternalName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeByte(id);
+    }
+}
