@@ -1,0 +1,47 @@
+package org.signonce.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The root command. */
+@Command(
+        name = "signonce",
+        description = "A payment network in which k of n guarantors make a transfer safe to accept.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            VersionCommand.class,
+        },
+        footer = "%nIn a source checkout, 'signonce test' runs the format check, the linters and every test.",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:success",
+            "1:unexpected error",
+            "2:invalid argument or input file",
+            "3:unreachable, not ready or timed out",
+            "4:refused by the network",
+            "5:a check found a violation"
+        })
+public final class SignonceCommand {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Print this help.")
+    boolean helpRequested;
+
+    /** Returns the parser with the shared error handling. Tests set its output writers and call {@code execute}. */
+    public static CommandLine createCommandLine() {
+        var errorReporter = new ErrorReporter();
+        return new CommandLine(new SignonceCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(110)
+                .setExecutionExceptionHandler(errorReporter)
+                .setParameterExceptionHandler(errorReporter);
+    }
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
+    }
+}

@@ -1,0 +1,21 @@
+package org.signonce.cli;
+
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "version", description = "Print the versions of signonce and the JVM.")
+final class VersionCommand implements Runnable {
+    private record Versions(String version, String javaVersion) {}
+
+    @Mixin
+    private final Output output = new Output();
+
+    @Override
+    public void run() {
+        var versions = new Versions(
+                Objects.requireNonNullElse(getClass().getPackage().getImplementationVersion(), "development"),
+                Runtime.version().toString());
+        output.printResult(versions, "signonce %s (Java %s)".formatted(versions.version(), versions.javaVersion()));
+    }
+}

@@ -1,0 +1,100 @@
+package org.signonce.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.signonce.runtime.config.Json;
+
+/**
+ * A generated network on disk.
+ *
+ * <pre>
+ * cluster.json         the topology and the node list
+ * network.json         the public network directory
+ * organizations/NAME/  the organization's private keys and its admin certificate
+ * nodes/NAME/          everything one node needs: node.json, keys, a copy of network.json and data/
+ * </pre>
+ */
+public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes) {
+    public static final String LEDGER_ORGANIZATION = "ledger";
+    public static final String ACQUIRER_ORGANIZATION = "acquirer";
+
+    private static final String MANIFEST_FILE = "cluster.json";
+    private static final int FORMAT_VERSION = 1;
+
+    private record Manifest(int formatVersion, Topology topology, List<NodeSpec> nodes) {}
+
+    public Deployment {
+        directory = directory.toAbsolutePath().normalize();
+        nodes = List.copyOf(nodes);
+    }
+
+    public static boolean exists(Path directory) {
+        return Files.exists(directory.resolve(MANIFEST_FILE));
+    }
+
+    public static Deployment load(Path directory) throws IOException {
+        Path file = directory.resolve(MANIFEST_FILE);
+        if (!exists(directory)) {
+            throw new NoSuchFileException(file.toString(), null, "create a cluster with 'signonce cluster up'");
+        }
+        Manifest manifest = Json.read(file, Manifest.class);
+        if (manifest.formatVersion() != FORMAT_VERSION) {
+            throw new IOException(
+                    "%s has format_version=%d, expected %d".formatted(file, manifest.formatVersion(), FORMAT_VERSION));
+        }
+        return new Deployment(directory, manifest.topology(), manifest.nodes());
+    }
+
+    public void saveManifest() {
+        Json.write(directory.resolve(MANIFEST_FILE), new Manifest(FORMAT_VERSION, topology, nodes));
+    }
+
+    public NodeSpec getNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        new IllegalArgumentException("no node is named '%s' in %s; 'signonce cluster status' lists them"
+                                .formatted(name, directory)));
+    }
+
+    public List<NodeSpec> listNodes(Role role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    /** Returns the nodes of one operator, ledger partition or gateway group. */
+    public List<NodeSpec> listNodes(Role role, int group) {
+        return listNodes(role).stream().filter(node -> node.group() == group).toList();
+    }
+
+    public Path getNetworkFile() {
+        return directory.resolve("network.json");
+    }
+
+    public Path getNodesDirectory() {
+        return directory.resolve("nodes");
+    }
+
+    public Path getNodeDirectory(NodeSpec node) {
+        return getNodesDirectory().resolve(node.name());
+    }
+
+    public Path getConfigFile(NodeSpec node) {
+        return getNodeDirectory(node).resolve("node.json");
+    }
+
+    public Path getDataDirectory(NodeSpec node) {
+        return getNodeDirectory(node).resolve("data");
+    }
+
+    public Path getLogFile(NodeSpec node) {
+        return getNodeDirectory(node).resolve("node.log");
+    }
+
+    public Path getOrganizationDirectory(String organization) {
+        return directory.resolve("organizations").resolve(organization);
+    }
+}

@@ -1,0 +1,35 @@
+package org.signonce.cluster;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.nio.charset.StandardCharsets;
+
+/** Reads a node's health and metrics endpoints. */
+public final class NodeProbe {
+    private static final int TIMEOUT_MILLIS = 3_000;
+
+    private NodeProbe() {}
+
+    public static boolean isReady(NodeSpec node) {
+        try {
+            fetchPage(node, "/readyz");
+            return true;
+        } catch (IOException notReady) {
+            return false;
+        }
+    }
+
+    /** Returns the body of {@code /livez}, {@code /readyz}, {@code /status} or {@code /metrics}. */
+    public static String fetchPage(NodeSpec node, String path) throws IOException {
+        var connection = (HttpURLConnection) node.resolveAdminUri(path).toURL().openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout(TIMEOUT_MILLIS);
+        connection.setReadTimeout(TIMEOUT_MILLIS);
+        try (InputStream body = connection.getInputStream()) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        } finally {
+            connection.disconnect();
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package org.signonce.cluster;
+
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.signonce.protocol.NetworkParameters;
+
+/**
+ * The shape of a network, independent of hosts and ports. Every JSON key is optional.
+ *
+ * @param operators number of guarantor operators
+ * @param nodesPerOperator guarantor processes of each operator
+ * @param committeeSize n, the number of operators in a committee
+ * @param threshold k, the number of votes in a certificate
+ * @param committees number of genesis committees; 0 selects {@code operators / committeeSize}
+ * @param shardsPerCommittee initial shards of a committee at each operator; 0 selects {@code nodesPerOperator}
+ * @param ledgerPartitions number of ledger partitions
+ * @param gatewayGroups number of groups of three gateways
+ * @param watchtowers number of watchtower processes
+ * @param batchIntervalMillis ledger time between two batches
+ * @param confirmationDepth batches after which a sealed batch is confirmed
+ * @param acceptMarginMillis a receiver refuses a lock whose fallback time is nearer than this
+ * @param lockLifetimeMillis the lifetime that wallets give to new locks
+ * @param linkDelayMillis one-way delay that the benchmark adds to every message; the servers ignore it
+ * @param linkLossRatio share of messages that the benchmark drops; the servers ignore it
+ * @param heapMib heap limit by role in a local cluster; the default depends on the machine's memory
+ * @param settings keys that override the defaults in each role's section of the node configuration
+ */
+@JsonDeserialize(builder = Topology.Builder.class)
+public record Topology(
+        int operators,
+        int nodesPerOperator,
+        int committeeSize,
+        int threshold,
+        int committees,
+        int shardsPerCommittee,
+        int ledgerPartitions,
+        int gatewayGroups,
+        int watchtowers,
+        long batchIntervalMillis,
+        int confirmationDepth,
+        long acceptMarginMillis,
+        long lockLifetimeMillis,
+        int linkDelayMillis,
+        double linkLossRatio,
+        Map<Role, Integer> heapMib,
+        Map<Role, Map<String, Object>> settings) {
+    public static final int GATEWAYS_PER_GROUP = 3;
+
+    public Topology {
+        requireAtLeast("committee_size", committeeSize, 1);
+        requireAtLeast("operators", operators, committeeSize);
+        requireAtLeast("nodes_per_operator", nodesPerOperator, 1);
+        if (threshold <= committeeSize / 2 || threshold > committeeSize) {
+            throw new IllegalArgumentException("threshold must be in [%d, %d] for committee_size=%d, got %d"
+                    .formatted(committeeSize / 2 + 1, committeeSize, committeeSize, threshold));
+        }
+        committees = committees == 0 ? operators / committeeSize : committees;
+        shardsPerCommittee = shardsPerCommittee == 0 ? nodesPerOperator : shardsPerCommittee;
+        requireAtLeast("committees", committees, 1);
+        requireAtLeast("shards_per_committee", shardsPerCommittee, 1);
+        requireAtLeast("ledger_partitions", ledgerPartitions, 1);
+        requireAtLeast("gateway_groups", gatewayGroups, 1);
+        requireAtLeast("watchtowers", watchtowers, 0);
+        requireAtLeast("batch_interval_millis", batchIntervalMillis, 1);
+        requireAtLeast("link_delay_millis", linkDelayMillis, 0);
+        if (!(linkLossRatio >= 0 && linkLossRatio < 1)) {
+            throw new IllegalArgumentException("link_loss_ratio must be in [0, 1), got " + linkLossRatio);
+        }
+        heapMib = Collections.unmodifiableMap(new TreeMap<>(heapMib));
+        settings = Collections.unmodifiableMap(new TreeMap<>(settings));
+    }
+
+    /** Returns a builder that holds the defaults. */
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /** Returns the operator indexes of a genesis committee. Committees overlap once the operators are used up. */
+    public List<Integer> listCommitteeOperators(int committeeId) {
+        return IntStream.range(0, committeeSize)
+                .mapToObj(member -> (committeeId * committeeSize + member) % operators)
+                .toList();
+    }
+
+    private static void requireAtLeast(String parameter, long value, long minimum) {
+        if (value < minimum) {
+            throw new IllegalArgumentException("%s must be at least %d, got %d".formatted(parameter, minimum, value));
+        }
+    }
+
+    /** Has one method for each component of {@link Topology}. */
+    @JsonPOJOBuilder(withPrefix = "")
+    public static final class Builder {
+        private int operators = 5;
+        private int nodesPerOperator = 4;
+        private int committeeSize = 5;
+        private int threshold = 3;
+        private int committees;
+        private int shardsPerCommittee;
+        private int ledgerPartitions = 2;
+        private int gatewayGroups = 1;
+        private int watchtowers = 2;
+        private long batchIntervalMillis = NetworkParameters.DEFAULT_BATCH_INTERVAL_MILLIS;
+        private int confirmationDepth = 1;
+        private long acceptMarginMillis = NetworkParameters.DEFAULT_ACCEPT_MARGIN_MILLIS;
+        private long lockLifetimeMillis = NetworkParameters.DEFAULT_LOCK_LIFETIME_MILLIS;
+        private int linkDelayMillis;
+        private double linkLossRatio;
+        private final Map<Role, Integer> heapMib = new EnumMap<>(Role.class);
+        private final Map<Role, Map<String, Object>> settings = new EnumMap<>(Role.class);
+
+        private Builder() {}
+
+        public Builder operators(int value) {
+            operators = value;
+            return this;
+        }
+
+        public Builder nodesPerOperator(int value) {
+            nodesPerOperator = value;
+            return this;
+        }
+
+        public Builder committeeSize(int value) {
+            committeeSize = value;
+            return this;
+        }
+
+        public Builder threshold(int value) {
+            threshold = value;
+            return this;
+        }
+
+        public Builder committees(int value) {
+            committees = value;
+            return this;
+        }
+
+        public Builder shardsPerCommittee(int value) {
+            shardsPerCommittee = value;
+            return this;
+        }
+
+        public Builder ledgerPartitions(int value) {
+            ledgerPartitions = value;
+            return this;
+        }
+
+        public Builder gatewayGroups(int value) {
+            gatewayGroups = value;
+            return this;
+        }
+
+        public Builder watchtowers(int value) {
+            watchtowers = value;
+            return this;
+        }
+
+        public Builder batchIntervalMillis(long value) {
+            batchIntervalMillis = value;
+            return this;
+        }
+
+        public Builder confirmationDepth(int value) {
+            confirmationDepth = value;
+            return this;
+        }
+
+        public Builder acceptMarginMillis(long value) {
+            acceptMarginMillis = value;
+            return this;
+        }
+
+        public Builder lockLifetimeMillis(long value) {
+            lockLifetimeMillis = value;
+            return this;
+        }
+
+        public Builder linkDelayMillis(int value) {
+            linkDelayMillis = value;
+            return this;
+        }
+
+        public Builder linkLossRatio(double value) {
+            linkLossRatio = value;
+            return this;
+        }
+
+        public Builder heapMib(Map<Role, Integer> value) {
+            heapMib.putAll(value);
+            return this;
+        }
+
+        public Builder settings(Map<Role, Map<String, Object>> value) {
+            settings.putAll(value);
+            return this;
+        }
+
+        public Topology build() {
+            return new Topology(
+                    operators,
+                    nodesPerOperator,
+                    committeeSize,
+                    threshold,
+                    committees,
+                    shardsPerCommittee,
+                    ledgerPartitions,
+                    gatewayGroups,
+                    watchtowers,
+                    batchIntervalMillis,
+                    confirmationDepth,
+                    acceptMarginMillis,
+                    lockLifetimeMillis,
+                    linkDelayMillis,
+                    linkLossRatio,
+                    heapMib,
+                    settings);
+        }
+    }
+}

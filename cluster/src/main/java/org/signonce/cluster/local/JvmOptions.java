@@ -1,0 +1,69 @@
+package org.signonce.cluster.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.signonce.cluster.Role;
+import org.signonce.cluster.Topology;
+
+/** JVM options for many nodes that share one machine. */
+public final class JvmOptions {
+    /** The options that every signonce JVM needs. */
+    public static final List<String> REQUIRED = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "--add-modules=jdk.incubator.vector",
+            "-XX:+ExitOnOutOfMemoryError");
+
+    private static final String USER_OPTIONS_VARIABLE = "SIGNONCE_NODE_JAVA_OPTS";
+    private static final int SMALL_MACHINE_CORES = 4;
+    private static final long MIB = 1 << 20;
+
+    private JvmOptions() {}
+
+    public static String getJavaExecutable() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
+    /** Returns this JVM's class path with absolute entries. */
+    public static String getClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .filter(entry -> !entry.isEmpty())
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    static List<String> createNodeOptions(Topology topology, Role role, int nodeCount) {
+        List<String> options = new ArrayList<>(REQUIRED);
+        // The heap limit is a ceiling, not a reservation: only a few nodes of a cluster ever approach it.
+        long memoryMib =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / MIB;
+        long heapMib = topology.heapMib().getOrDefault(role, (int) Math.max(256, 2 * memoryMib / nodeCount));
+        options.add("-Xmx" + heapMib + "m");
+        // A memory-mapped statistics file can block a safepoint behind the disk writes of the whole cluster.
+        options.add("-XX:+PerfDisableSharedMem");
+        if (Runtime.getRuntime().availableProcessors() <= SMALL_MACHINE_CORES) {
+            // Dozens of optimizing compilers would take the few cores away from the payments.
+            options.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn24m", "-XX:TieredStopAtLevel=1"));
+        } else {
+            options.addAll(List.of(
+                    "-XX:+UseG1GC",
+                    "-Xms" + Math.min(256, heapMib) + "m",
+                    "-XX:MaxGCPauseMillis=20",
+                    "-XX:ParallelGCThreads=4",
+                    "-XX:ConcGCThreads=1",
+                    "-XX:CICompilerCount=3"));
+        }
+        String userOptions = Objects.requireNonNullElse(System.getenv(USER_OPTIONS_VARIABLE), "");
+        Arrays.stream(userOptions.split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(options::add);
+        return options;
+    }
+}

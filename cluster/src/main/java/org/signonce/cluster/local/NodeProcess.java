@@ -1,0 +1,105 @@
+package org.signonce.cluster.local;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The operating system process of one node. A pid file lets other launchers find it. Thread-safe. */
+final class NodeProcess {
+    private static final long EXIT_POLL_INTERVAL_MILLIS = 5;
+
+    private final Path configFile;
+    private final Path logFile;
+    private final Path pidFile;
+    private @Nullable Process child;
+
+    NodeProcess(Path configFile, Path logFile, Path pidFile) {
+        this.configFile = configFile;
+        this.logFile = logFile;
+        this.pidFile = pidFile;
+    }
+
+    synchronized void start(List<String> defaultJvmOptions, LaunchOptions options) throws IOException {
+        if (findHandle().isPresent()) {
+            throw new IllegalStateException("the node of %s is already running".formatted(configFile));
+        }
+        List<String> command = new ArrayList<>();
+        command.add(JvmOptions.getJavaExecutable());
+        command.add(getMarkerOption());
+        command.addAll(defaultJvmOptions);
+        command.addAll(options.jvmOptions());
+        command.add(options.mainClass());
+        command.add(configFile.toString());
+        command.addAll(options.arguments());
+        var builder = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(logFile.toFile()))
+                .redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", JvmOptions.getClassPath());
+        child = builder.start();
+        Files.writeString(pidFile, child.pid() + "\n");
+    }
+
+    /** Returns the running process, which may have been started by another launcher. */
+    synchronized Optional<ProcessHandle> findHandle() {
+        if (child != null && child.isAlive()) {
+            return Optional.of(child.toHandle());
+        }
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+                    .filter(handle -> handle.info().commandLine().orElse("").contains(getMarkerOption()));
+        } catch (IOException | NumberFormatException neverStarted) {
+            return Optional.empty();
+        }
+    }
+
+    /** Sends a signal such as {@code STOP} that {@link ProcessHandle} cannot send. */
+    void sendSignal(String signal) throws IOException, InterruptedException {
+        long pid = findHandle()
+                .orElseThrow(() -> new IllegalStateException("the node of %s is not running".formatted(configFile)))
+                .pid();
+        int exitCode = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
+                .redirectError(Redirect.DISCARD)
+                .start()
+                .waitFor();
+        if (exitCode != 0) {
+            throw new IOException("could not send SIG%s to pid %d".formatted(signal, pid));
+        }
+    }
+
+    /** Returns whether the process released its ports and file locks within {@code timeout}. */
+    static boolean waitForExit(ProcessHandle handle, Duration timeout) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (handle.isAlive() && !isOrphanedZombie(handle)) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            Thread.sleep(EXIT_POLL_INTERVAL_MILLIS);
+        }
+        return true;
+    }
+
+    /** In a container without an init process nobody reaps a detached node, and its handle stays alive. */
+    private static boolean isOrphanedZombie(ProcessHandle handle) {
+        try {
+            String status = Files.readString(Path.of("/proc", Long.toString(handle.pid()), "status"));
+            return status.contains("State:\tZ")
+                    && status.contains("Threads:\t1\n")
+                    && !status.contains("PPid:\t" + ProcessHandle.current().pid() + "\n");
+        } catch (IOException noProcFileSystem) {
+            return false;
+        }
+    }
+
+    /** Distinguishes the node from an unrelated process that reuses its pid. */
+    private String getMarkerOption() {
+        return "-Dsignonce.pidFile=" + pidFile;
+    }
+}
