@@ -2,6 +2,7 @@ package org.signonce.protocol.api.ledger;
 
 import java.util.List;
 import java.util.Locale;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
@@ -62,13 +63,32 @@ public enum Outcome implements Encodable {
     }
 
     public static Outcome readFrom(ByteReader reader) {
-        int id = reader.readByte();
+        return fromId(reader.readByte());
+    }
+
+    public static Outcome fromId(int id) {
         for (Outcome outcome : VALUES) {
             if (outcome.id == id) {
                 return outcome;
             }
         }
         throw new DecodeException("unknown ledger outcome " + id);
+    }
+
+    /** Returns the outcome of a certificate that {@code SpendValidator} refuses with {@code code}. */
+    public static Outcome fromRefusal(RefusalCode code) {
+        return switch (code) {
+            case INVALID_SIGNATURE -> INVALID_SIGNATURE;
+            case INSUFFICIENT_VOTES -> INSUFFICIENT_VOTES;
+            case UNKNOWN_COMMITTEE -> UNKNOWN_COMMITTEE;
+            case LOCK_MISMATCH -> LOCK_MISMATCH;
+            case RANGE_OUT_OF_BOUNDS -> RANGE_OUT_OF_BOUNDS;
+            default -> throw new IllegalArgumentException("the ledger never refuses with code=" + code);
+        };
+    }
+
+    public int getId() {
+        return id;
     }
 
     /** Returns whether the item was refused, and so moved no value. */

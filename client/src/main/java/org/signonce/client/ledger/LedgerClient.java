@@ -1,0 +1,327 @@
+package org.signonce.client.ledger;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockIdPage;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OwnerLocksPage;
+import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Backoff;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Calls the ledger: routes each request to its partition, verifies receipts and time replies, and retries retryable
+ * errors with backoff until {@code retryTimeout} has passed. Every request is idempotent, so a caller may repeat one
+ * that failed. A refusal by the ledger is a successful call whose {@link Decision} says so.
+ */
+public final class LedgerClient {
+    public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration TIME_QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A funding operation weighs one item more for each of this many locks, which keeps submissions near 1 MB. */
+    private static final int LOCKS_PER_ITEM = 16;
+
+    private final Environment environment;
+    private final NetworkParameters parameters;
+    private final LedgerRouting routing;
+    private final Duration retryTimeout;
+
+    public LedgerClient(Environment environment, NetworkDirectory directory) {
+        this(environment, directory, DEFAULT_RETRY_TIMEOUT);
+    }
+
+    /** @param retryTimeout no attempt starts after this time; zero means one attempt */
+    public LedgerClient(Environment environment, NetworkDirectory directory, Duration retryTimeout) {
+        this.environment = environment;
+        this.parameters = directory.parameters();
+        this.routing = new LedgerRouting(directory);
+        this.retryTimeout = retryTimeout;
+    }
+
+    public LedgerRouting getRouting() {
+        return routing;
+    }
+
+    /** Signs {@code operation} with a random nonce. Keep the result to retry the same order. */
+    public SignedOperation signOperation(Operation operation, SigningKey signerKey) {
+        return SignedOperation.sign(
+                parameters.networkId(), operation, environment.getRandom().nextLong(), signerKey);
+    }
+
+    public void submitOperation(SignedOperation operation, Consumer<CallResult<Decision>> callback) {
+        submitOperations(List.of(operation), result -> callback.accept(result.map(List::getFirst)));
+    }
+
+    /** Submits any number of operations. Those of one partition run in list order. */
+    public void submitOperations(List<SignedOperation> operations, Consumer<CallResult<List<Decision>>> callback) {
+        new PartitionedCall<SignedOperation, Decision>(
+                        operations,
+                        signed -> signed.operation() instanceof Operation.FundLocks fund
+                                ? 1 + fund.orders().size() / LOCKS_PER_ITEM
+                                : 1,
+                        LedgerMethods.MAX_ITEMS,
+                        (partition, chunk, onDecided) -> submit(
+                                partition,
+                                LedgerMethods.SUBMIT_OPERATIONS,
+                                SignedOperation.LIST_CODEC.encode(chunk),
+                                result -> onDecided.accept(result.map(Receipt::decisions))),
+                        callback)
+                .start(environment, routing::getOperationPartition);
+    }
+
+    /** Submits an encoded {@link CertificateBundle} whose spends all belong to {@code partition}. */
+    public void submitBundle(int partition, byte[] encodedBundle, Consumer<CallResult<Receipt>> callback) {
+        submit(partition, LedgerMethods.SUBMIT_CERTIFICATES, encodedBundle, callback);
+    }
+
+    /** Submits any number of certificates. */
+    public void submitCertificates(List<Certificate> certificates, Consumer<CallResult<List<Decision>>> callback) {
+        new PartitionedCall<Certificate, Decision>(
+                        certificates,
+                        _ -> 1,
+                        LedgerMethods.MAX_ITEMS / 4,
+                        (partition, chunk, onDecided) -> submitBundle(
+                                partition,
+                                new CertificateBundle(chunk).encode(),
+                                result -> onDecided.accept(result.map(Receipt::decisions))),
+                        callback)
+                .start(environment, certificate -> routing.getSpendPartition(certificate.spend()));
+    }
+
+    /** Submits evidence to the partition of its first spend, which publishes it and convicts the operator. */
+    public void submitEvidence(Evidence evidence, Consumer<CallResult<Decision>> callback) {
+        submit(
+                routing.getSpendPartition(evidence.firstSpend()),
+                LedgerMethods.SUBMIT_EVIDENCE,
+                evidence.encode(),
+                result -> callback.accept(
+                        result.map(receipt -> receipt.decisions().getFirst())));
+    }
+
+    /**
+     * Returns the time of the newest batch, verified against a fresh nonce. Any partition can answer. It makes one
+     * attempt, because a time bound starts when the question was asked.
+     */
+    public void getTimeMillis(int partition, Consumer<CallResult<Long>> callback) {
+        Hash nonce = Hash.createRandom(environment.getRandom());
+        environment
+                .getNetwork()
+                .call(
+                        routing.getPrimary(partition),
+                        LedgerMethods.GET_TIME,
+                        nonce,
+                        TIME_QUERY_TIMEOUT,
+                        result -> callback.accept(requireValid(result, reply -> reply.verify(parameters, nonce))
+                                .map(reply -> parameters.getBatchTimeMillis(reply.height()))));
+    }
+
+    public void getStatus(int partition, Consumer<CallResult<PartitionStatus>> callback) {
+        call(partition, LedgerMethods.GET_STATUS, 0L, callback);
+    }
+
+    /** Waits, for as long as the partition answers, until it knows that batch {@code height} is sealed. */
+    public void awaitSealed(int partition, long height, Consumer<CallResult<PartitionStatus>> callback) {
+        call(partition, LedgerMethods.GET_STATUS, height, result -> {
+            if (result instanceof CallResult.Success<PartitionStatus>(PartitionStatus status)
+                    && status.getSealedHeight() < height) {
+                awaitSealed(partition, height, callback);
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+
+    /** Waits, for as long as the partition answers, until it knows that batch {@code height} is confirmed. */
+    public void awaitConfirmed(int partition, long height, Consumer<CallResult<PartitionStatus>> callback) {
+        awaitSealed(partition, height + parameters.confirmationDepth() - 1, callback);
+    }
+
+    /** Fails with {@code NOT_FOUND} until the batch is sealed. */
+    public void getBatch(int partition, long height, Consumer<CallResult<SealedBatch>> callback) {
+        call(partition, LedgerMethods.GET_BATCH, height, callback);
+    }
+
+    /** Fails with {@code NOT_FOUND} until the batch is sealed. The first page has {@code cursor} 0. */
+    public void exportBatch(int partition, long height, int cursor, Consumer<CallResult<ExportPage>> callback) {
+        call(partition, LedgerMethods.EXPORT_BATCH, new PageRequest(height, cursor), callback);
+    }
+
+    public void getAccount(PublicKey account, Consumer<CallResult<AccountStatus>> callback) {
+        call(routing.getAccountPartition(account), LedgerMethods.GET_ACCOUNT, account, callback);
+    }
+
+    /** Fails with {@code NOT_FOUND} until the batch that creates the lock has ended. */
+    public void getLock(int committeeId, PublicKey owner, Hash lockId, Consumer<CallResult<LockStatus>> callback) {
+        call(routing.getLockPartition(committeeId, owner), LedgerMethods.GET_LOCK, lockId, callback);
+    }
+
+    /** Returns the locks of {@code owner} in one committee that are neither fully spent nor reclaimed. */
+    public void getLocks(int committeeId, PublicKey owner, Consumer<CallResult<List<LockStatus>>> callback) {
+        collectLocks(new OwnerLocksRequest(committeeId, owner, null), new LinkedHashMap<>(), callback);
+    }
+
+    /** Fails with {@code NOT_FOUND} until the batch is confirmed. */
+    public void getLockIds(int partition, long height, int pageIndex, Consumer<CallResult<LockIdPage>> callback) {
+        call(partition, LedgerMethods.GET_LOCK_IDS, new PageRequest(height, pageIndex), callback);
+    }
+
+    public void getSpendStatus(Spend spend, Consumer<CallResult<SpendStatus>> callback) {
+        getSpendStatuses(List.of(spend), result -> callback.accept(result.map(List::getFirst)));
+    }
+
+    public void getSpendStatuses(List<Spend> spends, Consumer<CallResult<List<SpendStatus>>> callback) {
+        new PartitionedCall<Spend, SpendStatus>(
+                        spends,
+                        _ -> 1,
+                        LedgerMethods.MAX_QUERY_ITEMS,
+                        (partition, chunk, onAnswered) ->
+                                call(partition, LedgerMethods.GET_SPEND_STATUSES, chunk, onAnswered),
+                        callback)
+                .start(environment, routing::getSpendPartition);
+    }
+
+    /** Returns, for each spend, up to four settled certificates that conflict with it. */
+    public void findConflicts(List<Spend> spends, Consumer<CallResult<List<List<Certificate>>>> callback) {
+        new PartitionedCall<Spend, List<Certificate>>(
+                        spends,
+                        _ -> 1,
+                        LedgerMethods.MAX_QUERY_ITEMS,
+                        (partition, chunk, onAnswered) -> call(
+                                partition,
+                                LedgerMethods.FIND_CONFLICTS,
+                                chunk,
+                                result -> onAnswered.accept(result.map(bundle -> matchConflicts(chunk, bundle)))),
+                        callback)
+                .start(environment, routing::getSpendPartition);
+    }
+
+    public void getRegistry(Consumer<CallResult<Registry>> callback) {
+        getRegistry(LedgerRouting.COORDINATOR_PARTITION, callback);
+    }
+
+    /** Asks one partition, whose copy of the registry is complete up to the last batch. */
+    public void getRegistry(int partition, Consumer<CallResult<Registry>> callback) {
+        call(partition, LedgerMethods.GET_REGISTRY, Empty.INSTANCE, callback);
+    }
+
+    public void getBond(PublicKey operator, Consumer<CallResult<BondStatus>> callback) {
+        call(LedgerRouting.COORDINATOR_PARTITION, LedgerMethods.GET_BOND, operator, callback);
+    }
+
+    /**
+     * Returns a partition's evidence from {@code firstIndex} on, or an empty list if none appears within a few seconds.
+     * The caller verifies it, and adds the list's size to the index.
+     */
+    public void pollEvidence(int partition, long firstIndex, Consumer<CallResult<List<Evidence>>> callback) {
+        call(partition, LedgerMethods.POLL_EVIDENCE, firstIndex, callback);
+    }
+
+    private static List<List<Certificate>> matchConflicts(List<Spend> spends, CertificateBundle bundle) {
+        return spends.stream()
+                .map(spend -> bundle.certificates().stream()
+                        .filter(found -> found.spend().conflictsWith(spend))
+                        .toList())
+                .toList();
+    }
+
+    /** The ledger restarts the listing if the lock that a page should start with has closed, so locks may repeat. */
+    private void collectLocks(
+            OwnerLocksRequest request,
+            Map<Lock, LockStatus> collected,
+            Consumer<CallResult<List<LockStatus>>> callback) {
+        call(
+                routing.getLockPartition(request.committeeId(), request.owner()),
+                LedgerMethods.GET_OWNER_LOCKS,
+                request,
+                result -> {
+                    if (result instanceof CallResult.Success<OwnerLocksPage>(OwnerLocksPage page)) {
+                        page.locks().forEach(status -> collected.put(status.lock(), status));
+                        if (page.nextLockId() != null) {
+                            collectLocks(
+                                    new OwnerLocksRequest(request.committeeId(), request.owner(), page.nextLockId()),
+                                    collected,
+                                    callback);
+                            return;
+                        }
+                    }
+                    callback.accept(result.map(_ -> List.copyOf(collected.values())));
+                });
+    }
+
+    private void submit(
+            int partition, Method<byte[], Receipt> method, byte[] submission, Consumer<CallResult<Receipt>> callback) {
+        call(
+                partition,
+                method,
+                submission,
+                result -> callback.accept(requireValid(result, receipt -> receipt.verify(parameters, submission))));
+    }
+
+    private static <R> CallResult<R> requireValid(CallResult<R> result, Predicate<R> hasValidSignature) {
+        return result instanceof CallResult.Success<R>(R value) && !hasValidSignature.test(value)
+                ? new CallResult.Failure<>(ErrorCode.MALFORMED, "the ledger's signature is invalid")
+                : result;
+    }
+
+    private <Q, R> void call(int partition, Method<Q, R> method, Q request, Consumer<CallResult<R>> callback) {
+        attemptCall(
+                routing.getPrimary(partition),
+                EncodedRequest.of(method, request),
+                environment.getMonotonicMillis() + retryTimeout.toMillis(),
+                new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1), environment.getRandom()),
+                callback);
+    }
+
+    private <R> void attemptCall(
+            Endpoint endpoint,
+            EncodedRequest<R> request,
+            long deadlineMillis,
+            Backoff backoff,
+            Consumer<CallResult<R>> callback) {
+        environment.getNetwork().call(endpoint, request, ATTEMPT_TIMEOUT, result -> {
+            if (result instanceof CallResult.Failure<R> failure
+                    && failure.code().isRetryable()
+                    && environment.getMonotonicMillis() < deadlineMillis) {
+                environment.schedule(
+                        backoff.nextDelay(), () -> attemptCall(endpoint, request, deadlineMillis, backoff, callback));
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+}

@@ -1,0 +1,52 @@
+package org.signonce.client.ledger;
+
+import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+
+/** Maps operations, spends and keys to the ledger partition that serves them. Thread-safe. */
+public record LedgerRouting(NetworkDirectory directory) {
+    /** The partition that orders registrations, holds the bonds and seals the batches. */
+    public static final int COORDINATOR_PARTITION = 0;
+
+    public int getPartitionCount() {
+        return directory.ledgerPartitions().size();
+    }
+
+    public int getLockPartition(int committeeId, PublicKey owner) {
+        return directory.getLedgerPartitionIndex(
+                PartitionKey.compute(directory.parameters().networkId(), committeeId, owner));
+    }
+
+    public int getSpendPartition(Spend spend) {
+        return directory.getLedgerPartitionIndex(spend.partitionKey());
+    }
+
+    public int getAccountPartition(PublicKey account) {
+        return directory.getAccountPartitionIndex(account);
+    }
+
+    public int getOperationPartition(SignedOperation signed) {
+        return switch (signed.operation()) {
+            case Operation.Issue issue -> getAccountPartition(issue.account());
+            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _ ->
+                getAccountPartition(signed.signer());
+            case Operation.Reclaim reclaim -> getLockPartition(reclaim.committeeId(), signed.signer());
+            case Operation.Reverse reverse -> getSpendPartition(reverse.spend());
+            case Operation.Refund refund -> getSpendPartition(refund.spend());
+            case Operation.ReleaseBond _,
+                    Operation.RegisterReversalKey _,
+                    Operation.RegisterOperator _,
+                    Operation.RegisterCommittee _,
+                    Operation.RetireCommittee _ -> COORDINATOR_PARTITION;
+        };
+    }
+
+    public Endpoint getPrimary(int partition) {
+        return directory.ledgerPartitions().get(partition).primary();
+    }
+}
