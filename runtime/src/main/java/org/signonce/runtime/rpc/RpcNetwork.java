@@ -99,11 +99,16 @@ public final class RpcNetwork implements Network {
         registration.handler().handle(caller, request, new ChannelResponder<>(method, channel));
     }
 
-    private void sendError(ReplyChannel channel, ErrorCode code, String message) {
+    /** Counts a request that was answered with an error. */
+    public void countError(ErrorCode code) {
         environment
                 .getMetrics()
                 .getCounter("signonce_rpc_errors_total", "Requests answered with an error.", "code", code.name())
                 .increment();
+    }
+
+    private void sendError(ReplyChannel channel, ErrorCode code, String message) {
+        countError(code);
         channel.send(new CallResult.Failure<>(code, message));
     }
 

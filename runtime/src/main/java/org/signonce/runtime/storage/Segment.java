@@ -112,13 +112,31 @@ record Segment(String fileName, DiskFile file, long startPosition, long salt) {
     }
 
     /**
-     * Returns the position after the last valid record.
+     * Returns the position after the last valid record, and writes the last group commit again. After a failed fsync,
+     * Linux keeps the data readable but marks it clean, so without the rewrite no later fsync would persist it.
      *
      * @throws CorruptDataException if a later group commit exists, which proves that the invalid record was durable
      */
-    long findEndPosition() throws IOException {
+    long recoverEndPosition() throws IOException {
         long limitPosition = startPosition + file.getSize() - HEADER_BYTES;
-        long endPosition = readRecords(startPosition, limitPosition, SEARCH_BUFFER_BYTES, _ -> true);
+        long[] lastPosition = {startPosition};
+        long endPosition = readRecords(startPosition, limitPosition, SEARCH_BUFFER_BYTES, entry -> {
+            lastPosition[0] = entry.position();
+            return true;
+        });
+        requireNoLaterCommit(endPosition, limitPosition);
+        if (endPosition > startPosition) {
+            ByteBuffer header = ByteBuffer.allocate(RECORD_HEADER_BYTES);
+            file.read(toFileOffset(lastPosition[0]), header);
+            long groupPosition = lastPosition[0] - header.getInt(4);
+            ByteBuffer group = ByteBuffer.allocate((int) (endPosition - groupPosition));
+            file.read(toFileOffset(groupPosition), group);
+            file.write(toFileOffset(groupPosition), group.flip());
+        }
+        return endPosition;
+    }
+
+    private void requireNoLaterCommit(long endPosition, long limitPosition) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(limitPosition - endPosition, 0, SEARCH_BUFFER_BYTES));
         int stride = SEARCH_BUFFER_BYTES - RECORD_HEADER_BYTES;
         for (long base = endPosition + 1; base < limitPosition; base += stride) {
@@ -134,7 +152,6 @@ record Segment(String fileName, DiskFile file, long startPosition, long salt) {
                 }
             }
         }
-        return endPosition;
     }
 
     private boolean isValidHeader(ByteBuffer buffer, int index, long position, long limitPosition) {

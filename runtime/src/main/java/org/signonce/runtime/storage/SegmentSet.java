@@ -62,7 +62,7 @@ final class SegmentSet {
             throw new MissingDataException("log %s does not exist in %s".formatted(name, disk));
         }
         spareFileNames.addAll(listFiles(disk, name, SPARE_SUFFIX));
-        long endPosition = getLastSegment().findEndPosition();
+        long endPosition = getLastSegment().recoverEndPosition();
         truncateFrom(endPosition);
         return endPosition;
     }

@@ -1,0 +1,205 @@
+package org.signonce.runtime.simulated;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.signonce.runtime.storage.Disk;
+import org.signonce.runtime.storage.DiskFile;
+
+/** An in-memory directory that distinguishes visible from durable state and injects I/O errors. */
+public final class SimulatedDisk implements Disk {
+    private static final double[] KEEP_PROBABILITIES = {0, 0, 0.5, 0.9, 1};
+
+    private final Map<String, SimulatedFile> visibleFiles = new TreeMap<>();
+    private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
+    private final List<Consumer<Map<String, SimulatedFile>>> unsyncedEntries = new ArrayList<>();
+    private int operationsUntilCrash = -1;
+    private boolean isFull;
+    private boolean isNextSyncFailing;
+    private boolean isSyncIgnored;
+    private long syncCount;
+
+    /** While full, a write stores half of its bytes and fails. */
+    public void setFull(boolean isFull) {
+        this.isFull = isFull;
+    }
+
+    /** Fails the next file sync. Its data stays readable until a power loss, but never becomes durable. */
+    public void failNextSync() {
+        isNextSyncFailing = true;
+    }
+
+    /** Makes file syncs succeed without effect. This is outside the fault model: it shows that a test can fail. */
+    public void setSyncIgnored(boolean isSyncIgnored) {
+        this.isSyncIgnored = isSyncIgnored;
+    }
+
+    /** Flips one bit of the byte at {@code offset}. */
+    public void corruptByte(String fileName, int offset) {
+        SimulatedFile file = visibleFiles.get(fileName);
+        if (file == null || offset >= file.getSize()) {
+            throw new IllegalArgumentException("file %s has no byte at offset %d".formatted(fileName, offset));
+        }
+        file.flipBit(offset);
+    }
+
+    /** Returns a backup of the durable state, for {@link SimulatedMachine#replaceDisk}. */
+    public SimulatedDisk copyDurable() {
+        SimulatedDisk copy = new SimulatedDisk();
+        durableFiles.forEach((fileName, file) -> copy.durableFiles.put(fileName, file.copyDurable()));
+        copy.visibleFiles.putAll(copy.durableFiles);
+        return copy;
+    }
+
+    /** Returns the number of file syncs so far. */
+    public long getSyncCount() {
+        return syncCount;
+    }
+
+    /** Throws {@link SimulatedCrash} from the modifying operation after {@code count} more; -1 disables that. */
+    void setOperationsUntilCrash(int count) {
+        operationsUntilCrash = count;
+    }
+
+    /** Keeps a random prefix of the unsynced directory changes and a random subset of the unsynced sectors. */
+    void losePower(RandomGenerator random) {
+        unsyncedEntries.subList(0, random.nextInt(unsyncedEntries.size() + 1)).forEach(c -> c.accept(durableFiles));
+        unsyncedEntries.clear();
+        double keepProbability = KEEP_PROBABILITIES[random.nextInt(KEEP_PROBABILITIES.length)];
+        durableFiles.values().forEach(file -> file.losePower(random, keepProbability));
+        visibleFiles.clear();
+        visibleFiles.putAll(durableFiles);
+    }
+
+    @Override
+    public DiskFile open(String fileName) {
+        SimulatedFile file = visibleFiles.get(fileName);
+        if (file != null) {
+            return new Handle(file);
+        }
+        SimulatedFile created = new SimulatedFile();
+        changeDirectory(files -> files.put(fileName, created));
+        return new Handle(created);
+    }
+
+    @Override
+    public boolean exists(String fileName) {
+        return visibleFiles.containsKey(fileName);
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return List.copyOf(visibleFiles.keySet());
+    }
+
+    @Override
+    public void rename(String sourceName, String targetName) throws IOException {
+        SimulatedFile file = visibleFiles.get(sourceName);
+        if (file == null) {
+            throw new NoSuchFileException(sourceName);
+        }
+        changeDirectory(files -> {
+            files.remove(sourceName);
+            files.put(targetName, file);
+        });
+    }
+
+    @Override
+    public void delete(String fileName) {
+        changeDirectory(files -> files.remove(fileName));
+    }
+
+    @Override
+    public void syncDirectory() {
+        countOperation();
+        unsyncedEntries.forEach(change -> change.accept(durableFiles));
+        unsyncedEntries.clear();
+    }
+
+    @Override
+    public String toString() {
+        return "the simulated disk";
+    }
+
+    private void changeDirectory(Consumer<Map<String, SimulatedFile>> change) {
+        countOperation();
+        change.accept(visibleFiles);
+        unsyncedEntries.add(change);
+    }
+
+    private void countOperation() {
+        if (operationsUntilCrash >= 0 && --operationsUntilCrash < 0) {
+            throw new SimulatedCrash();
+        }
+    }
+
+    private final class Handle implements DiskFile {
+        private final SimulatedFile file;
+        private boolean isClosed;
+
+        private Handle(SimulatedFile file) {
+            this.file = file;
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer target) throws IOException {
+            requireOpen();
+            file.read(offset, target);
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer source) throws IOException {
+            requireOpen();
+            countOperation();
+            if (isFull) {
+                file.write(offset, source.slice(source.position(), source.remaining() / 2));
+                throw new InjectedIoException("No space left on device");
+            }
+            file.write(offset, source);
+        }
+
+        @Override
+        public long getSize() {
+            return file.getSize();
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            requireOpen();
+            countOperation();
+            file.truncate(size);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            requireOpen();
+            countOperation();
+            syncCount++;
+            if (isNextSyncFailing) {
+                isNextSyncFailing = false;
+                file.failSync();
+                throw new InjectedIoException("Input/output error");
+            }
+            if (!isSyncIgnored) {
+                file.sync();
+            }
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+        }
+
+        private void requireOpen() throws IOException {
+            if (isClosed) {
+                throw new IOException("the file is closed");
+            }
+        }
+    }
+}

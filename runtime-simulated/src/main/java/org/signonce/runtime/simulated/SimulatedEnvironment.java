@@ -1,0 +1,186 @@
+package org.signonce.runtime.simulated;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.rpc.RpcNetwork;
+import org.signonce.runtime.storage.DiskStorage;
+import org.signonce.runtime.storage.IoQueue;
+import org.signonce.runtime.storage.Storage;
+
+/** The environment of one simulated process. After the process stops, none of its tasks run. */
+public final class SimulatedEnvironment implements Environment {
+    /** Covers every step of the longest disk task, a group commit that starts a segment. */
+    private static final int MAX_INTERRUPTED_OPERATIONS = 8;
+
+    private final Simulation simulation;
+    private final SimulatedMachine machine;
+    private final RandomGenerator random;
+    private final long monotonicOriginNanos;
+    private final Metrics metrics = new Metrics();
+    private final SimulatedTransport transport;
+    private final RpcNetwork network;
+    private final List<SimulatedIoQueue> ioQueues = new ArrayList<>();
+    private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
+    private @Nullable Storage storage;
+    private boolean isPaused;
+    private boolean isStopped;
+
+    SimulatedEnvironment(Simulation simulation, SimulatedMachine machine) {
+        this.simulation = simulation;
+        this.machine = machine;
+        this.random = simulation.splitRandom();
+        this.monotonicOriginNanos = random.nextLong(1L << 50);
+        this.transport = new SimulatedTransport(simulation, this);
+        this.network = new RpcNetwork(this, simulation.getNetworkId(), machine.getOrganization(), transport);
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return monotonicOriginNanos + simulation.getNowNanos();
+    }
+
+    @Override
+    public long getWallMillis() {
+        return simulation.getWallMillis() + machine.getWallOffsetMillis();
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+        // A timer that fires during a pause leaves the simulation's queue, and must stay cancellable until it runs.
+        boolean[] isCancelled = {false};
+        Cancellable event = simulation.schedule(
+                delay,
+                () -> dispatchTask(() -> {
+                    if (!isCancelled[0]) {
+                        task.run();
+                    }
+                }));
+        return () -> {
+            isCancelled[0] = true;
+            event.cancel();
+        };
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        simulation.scheduleNanos(0, () -> dispatchTask(task));
+    }
+
+    @Override
+    public <T> void offload(Supplier<T> work, Consumer<T> callback) {
+        scheduleAfter(machine.getOffloadLatency(), () -> {
+            T result = work.get();
+            execute(() -> callback.accept(result));
+        });
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public RpcNetwork getNetwork() {
+        return network;
+    }
+
+    @Override
+    public Storage getStorage() {
+        if (storage == null) {
+            storage = new DiskStorage(this, machine.getDisk(), this::createIoQueue, machine.getSegmentBytes());
+        }
+        return storage;
+    }
+
+    @Override
+    public Metrics getMetrics() {
+        return metrics;
+    }
+
+    @Override
+    public void halt(String reason, @Nullable Throwable cause) {
+        if (!isStopped) {
+            machine.handleHalt(reason, cause);
+        }
+    }
+
+    public SimulatedMachine getMachine() {
+        return machine;
+    }
+
+    public boolean isStopped() {
+        return isStopped;
+    }
+
+    SimulatedTransport getTransport() {
+        return transport;
+    }
+
+    void scheduleAfter(DelayRange delay, Runnable task) {
+        simulation.scheduleNanos(delay.drawNanos(random), () -> dispatchTask(task));
+    }
+
+    /** Runs {@code task} now, or after the tasks that a pause has deferred. */
+    void dispatchTask(Runnable task) {
+        if (isPaused || !deferredTasks.isEmpty()) {
+            deferredTasks.add(task);
+        } else {
+            runTask(task);
+        }
+    }
+
+    void runTask(Runnable task) {
+        if (isStopped) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (SimulatedCrash _) {
+            machine.losePower();
+        } catch (RuntimeException exception) {
+            halt("uncaught exception", exception);
+        }
+    }
+
+    void setPaused(boolean isPaused) {
+        this.isPaused = isPaused;
+        runDeferredTasks();
+    }
+
+    private void runDeferredTasks() {
+        simulation.scheduleNanos(0, () -> {
+            if (!isPaused && !deferredTasks.isEmpty()) {
+                runDeferredTasks();
+                runTask(deferredTasks.remove());
+            }
+        });
+    }
+
+    void stop(boolean closesConnections) {
+        isStopped = true;
+        isPaused = false;
+        deferredTasks.clear();
+        for (SimulatedIoQueue queue : ioQueues) {
+            int maxOperations = random.nextBoolean() ? 2 : MAX_INTERRUPTED_OPERATIONS;
+            queue.interruptAction(machine.getDisk(), random.nextInt(maxOperations + 1));
+        }
+        if (closesConnections) {
+            transport.resetConnections();
+        }
+    }
+
+    private IoQueue createIoQueue() {
+        ioQueues.add(new SimulatedIoQueue(this));
+        return ioQueues.getLast();
+    }
+}

@@ -1,0 +1,93 @@
+package org.signonce.runtime.production;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.storage.StorageException;
+import org.signonce.runtime.tls.TlsIdentity;
+
+/** Configures a {@link ProductionEnvironment}. By default it is anonymous and has no storage. */
+public final class EnvironmentBuilder {
+    final String name;
+    final NetworkId networkId;
+    final Map<String, String> caCertificates = new LinkedHashMap<>();
+
+    @Nullable
+    TlsIdentity identity;
+
+    int workerCount = Runtime.getRuntime().availableProcessors();
+    boolean exitsOnHalt;
+    private @Nullable Path dataDirectory;
+    private boolean createsDataDirectory;
+
+    EnvironmentBuilder(String name, NetworkId networkId) {
+        this.name = name;
+        this.networkId = networkId;
+    }
+
+    public EnvironmentBuilder trustOrganization(String organization, String caCertificatePem) {
+        caCertificates.put(organization, caCertificatePem);
+        return this;
+    }
+
+    /** Sets the certificate that this process presents as a server and as a client. */
+    public EnvironmentBuilder setIdentity(TlsIdentity identity) {
+        this.identity = identity;
+        return this;
+    }
+
+    /** Uses a data directory that must already exist, as a server does at start. */
+    public EnvironmentBuilder openDataDirectory(Path dataDirectory) {
+        this.dataDirectory = dataDirectory;
+        this.createsDataDirectory = false;
+        return this;
+    }
+
+    /** Uses a data directory and creates it if it is missing, as initialization and wallets do. */
+    public EnvironmentBuilder createDataDirectory(Path dataDirectory) {
+        this.dataDirectory = dataDirectory;
+        this.createsDataDirectory = true;
+        return this;
+    }
+
+    /** Limits the threads for offloaded work. They start on demand; the default limit is the processor count. */
+    public EnvironmentBuilder setWorkerCount(int workerCount) {
+        if (workerCount < 1) {
+            throw new IllegalArgumentException("workerCount must be positive, got " + workerCount);
+        }
+        this.workerCount = workerCount;
+        return this;
+    }
+
+    /** Makes a halt end the JVM, as a server should. Otherwise only the environment stops, as a library should. */
+    public EnvironmentBuilder exitOnHalt() {
+        this.exitsOnHalt = true;
+        return this;
+    }
+
+    /**
+     * Locks the data directory, if any, and starts the environment.
+     *
+     * @throws StorageException if the data directory is missing or locked
+     */
+    public ProductionEnvironment build() {
+        TlsContexts tlsContexts = new TlsContexts(identity);
+        caCertificates.forEach(tlsContexts::trustOrganization);
+        if (dataDirectory == null) {
+            return new ProductionEnvironment(this, tlsContexts, null);
+        }
+        try {
+            if (createsDataDirectory) {
+                AtomicFiles.createDirectories(dataDirectory);
+            }
+            return new ProductionEnvironment(this, tlsContexts, LocalDisk.lockDirectory(dataDirectory));
+        } catch (IOException exception) {
+            throw new StorageException(
+                    "cannot open data directory %s: %s".formatted(dataDirectory, exception), exception);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package org.signonce.runtime.production;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.signonce.runtime.Cancellable;
+
+/**
+ * The one thread that runs a state machine and its sockets.
+ *
+ * <p>Netty runs queued tasks for up to a second before it polls sockets again. Tasks therefore go through a separate
+ * queue that yields after a short time slice, so incremental work that requeues itself does not delay requests.
+ */
+final class EventLoop {
+    private static final long TIME_SLICE_NANOS = 500_000;
+
+    private final EventLoopGroup group;
+    private final EventExecutor executor;
+    private final Consumer<Throwable> onUncaughtException;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isDrainQueued = new AtomicBoolean();
+    private volatile boolean isStopped;
+
+    EventLoop(String name, Consumer<Throwable> onUncaughtException) {
+        this.group = new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory(name + "-loop", true), NettyChannels.createIoHandlerFactory());
+        this.executor = group.next();
+        this.onUncaughtException = onUncaughtException;
+    }
+
+    void execute(Runnable task) {
+        if (isStopped) {
+            return;
+        }
+        tasks.add(task);
+        if (!isDrainQueued.get() && isDrainQueued.compareAndSet(false, true)) {
+            try {
+                executor.execute(this::drainTasks);
+            } catch (RejectedExecutionException _) {
+                // The loop stopped after the check above.
+                tasks.clear();
+            }
+        }
+    }
+
+    Cancellable schedule(Duration delay, Runnable task) {
+        requireCurrentThread();
+        if (isStopped) {
+            return Cancellable.NONE;
+        }
+        Future<?> timer = executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return () -> timer.cancel(false);
+    }
+
+    /** Runs {@code task} on the current thread unless the loop is stopped, and reports an exception that escapes it. */
+    void runTask(Runnable task) {
+        if (isStopped) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (Throwable throwable) {
+            onUncaughtException.accept(throwable);
+        }
+    }
+
+    private void drainTasks() {
+        long startNanos = System.nanoTime();
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            runTask(task);
+            if (System.nanoTime() - startNanos > TIME_SLICE_NANOS && !tasks.isEmpty()) {
+                // Netty runs a scheduled task only after its next poll of the sockets.
+                schedule(Duration.ZERO, this::drainTasks);
+                return;
+            }
+        }
+        isDrainQueued.set(false);
+        if (!tasks.isEmpty() && !isStopped && isDrainQueued.compareAndSet(false, true)) {
+            schedule(Duration.ZERO, this::drainTasks);
+        }
+    }
+
+    /** Prevents further tasks, sends the frames already written and closes the sockets. */
+    Future<?> stop() {
+        isStopped = true;
+        return group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    boolean isCurrentThread() {
+        return executor.inEventLoop();
+    }
+
+    void requireCurrentThread() {
+        if (!isCurrentThread()) {
+            throw new IllegalStateException("called from thread %s; use Environment.execute to enter the event loop"
+                    .formatted(Thread.currentThread().getName()));
+        }
+    }
+
+    EventLoopGroup getGroup() {
+        return group;
+    }
+}

@@ -1,0 +1,181 @@
+package org.signonce.runtime.production;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.storage.Disk;
+import org.signonce.runtime.storage.DiskFile;
+import org.signonce.runtime.storage.MissingDataException;
+import org.signonce.runtime.storage.StorageException;
+
+/** A data directory on the local file system, locked against other processes while it is open. */
+final class LocalDisk implements Disk, Closeable {
+    private static final String LOCK_FILE_NAME = "LOCK";
+    private static final Set<OpenOption> OPEN_OPTIONS =
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+
+    /** Closing any descriptor of a file releases the process's POSIX lock, so a second one must never be opened. */
+    private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+    /** The JDK copies a heap buffer through a direct buffer of the same size, which each thread then retains. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    private final Path directory;
+    private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
+
+    private LocalDisk(Path directory) {
+        this.directory = directory;
+    }
+
+    static LocalDisk lockDirectory(Path path) throws IOException {
+        if (!Files.isDirectory(path)) {
+            throw new MissingDataException("data directory %s does not exist; run init first".formatted(path));
+        }
+        LocalDisk disk = new LocalDisk(path.toRealPath());
+        if (LOCKED_DIRECTORIES.add(disk.directory)) {
+            boolean isLocked = false;
+            try {
+                isLocked = disk.openChannel(LOCK_FILE_NAME).tryLock() != null;
+            } finally {
+                if (!isLocked) {
+                    disk.close();
+                }
+            }
+            if (isLocked) {
+                return disk;
+            }
+        }
+        throw new StorageException("data directory %s is locked by another process".formatted(path));
+    }
+
+    @Override
+    public DiskFile open(String fileName) throws IOException {
+        return new LocalFile(openChannel(fileName));
+    }
+
+    private FileChannel openChannel(String fileName) throws IOException {
+        FileChannel channel = FileChannel.open(
+                directory.resolve(fileName),
+                OPEN_OPTIONS,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        openChannels.add(channel);
+        return channel;
+    }
+
+    @Override
+    public boolean exists(String fileName) {
+        // A file whose status is unknown counts as existing, so that opening it reports the error.
+        return !Files.notExists(directory.resolve(fileName));
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.filter(path -> !Files.isDirectory(path))
+                    .map(path -> path.getFileName().toString())
+                    .filter(fileName -> !fileName.equals(LOCK_FILE_NAME))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public void rename(String sourceName, String targetName) throws IOException {
+        Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String fileName) throws IOException {
+        Files.deleteIfExists(directory.resolve(fileName));
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        AtomicFiles.syncPath(directory);
+    }
+
+    /** Closes all files and releases the lock. */
+    @Override
+    public void close() throws IOException {
+        try {
+            for (FileChannel channel : openChannels) {
+                channel.close();
+            }
+        } finally {
+            LOCKED_DIRECTORIES.remove(directory);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return directory.toString();
+    }
+
+    private final class LocalFile implements DiskFile {
+        private final FileChannel channel;
+
+        private LocalFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer target) throws IOException {
+            long position = offset;
+            while (target.hasRemaining()) {
+                int byteCount = channel.read(sliceTransfer(target), position);
+                if (byteCount < 0) {
+                    return;
+                }
+                target.position(target.position() + byteCount);
+                position += byteCount;
+            }
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer source) throws IOException {
+            long position = offset;
+            while (source.hasRemaining()) {
+                int byteCount = channel.write(sliceTransfer(source), position);
+                source.position(source.position() + byteCount);
+                position += byteCount;
+            }
+        }
+
+        private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+        }
+
+        @Override
+        public long getSize() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            openChannels.remove(channel);
+            channel.close();
+        }
+    }
+}

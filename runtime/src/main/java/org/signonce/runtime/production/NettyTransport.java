@@ -1,0 +1,94 @@
+package org.signonce.runtime.production;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Transport;
+
+/** Keeps at most one outgoing connection per endpoint and opens it on first use. */
+final class NettyTransport implements Transport {
+    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+    /** Calls fail at once for this long after a failed connection attempt, which bounds the rate of attempts. */
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+
+    private final Environment environment;
+    private final EventLoop eventLoop;
+    private final TlsContexts tlsContexts;
+    private final NetworkId networkId;
+    private final Map<Endpoint, ClientConnection> connections = new HashMap<>();
+
+    NettyTransport(Environment environment, EventLoop eventLoop, TlsContexts tlsContexts, NetworkId networkId) {
+        this.environment = environment;
+        this.eventLoop = eventLoop;
+        this.tlsContexts = tlsContexts;
+        this.networkId = networkId;
+    }
+
+    @Override
+    public Cancellable send(Endpoint endpoint, EncodedRequest<?> request, Consumer<CallResult<byte[]>> onReply) {
+        eventLoop.requireCurrentThread();
+        if (eventLoop.isStopped()) {
+            return Cancellable.NONE;
+        }
+        return connections.computeIfAbsent(endpoint, this::openConnection).send(request, onReply);
+    }
+
+    @Override
+    public void trustOrganization(String organization, String caCertificatePem) {
+        tlsContexts.trustOrganization(organization, caCertificatePem);
+    }
+
+    private ClientConnection openConnection(Endpoint endpoint) {
+        Channel channel = NettyChannels.createClientChannel();
+        ClientConnection connection =
+                new ClientConnection(eventLoop, channel, endpoint, networkId, () -> removeConnection(endpoint));
+        // Host name resolution blocks.
+        eventLoop
+                .getGroup()
+                .register(channel)
+                .addListener(_ -> environment.offload(
+                        () -> new InetSocketAddress(endpoint.host(), endpoint.port()),
+                        address -> connectChannel(connection, endpoint, address)));
+        return connection;
+    }
+
+    private void connectChannel(ClientConnection connection, Endpoint endpoint, InetSocketAddress address) {
+        if (address.isUnresolved()) {
+            connection.closeConnection("cannot resolve the host name");
+            return;
+        }
+        try {
+            connection.initializeChannel(tlsContexts.getClientContext(endpoint.organization()));
+        } catch (SSLException exception) {
+            connection.closeConnection(String.valueOf(exception.getMessage()));
+            return;
+        }
+        connection.channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+        connection.channel.connect(address).addListener(result -> {
+            if (!result.isSuccess()) {
+                connection.closeConnection(String.valueOf(result.cause().getMessage()));
+            }
+        });
+    }
+
+    private void removeConnection(Endpoint endpoint) {
+        ClientConnection connection = connections.get(endpoint);
+        if (connection != null && connection.isEstablished()) {
+            connections.remove(endpoint);
+        } else {
+            eventLoop.schedule(RECONNECT_DELAY, () -> connections.remove(endpoint));
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package org.signonce.runtime.production;
+
+import io.netty.channel.Channel;
+import java.time.Duration;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.RpcNetwork;
+import org.signonce.runtime.rpc.Transport.ReplyChannel;
+
+/** The server side of a connection. It stops reading requests while the client does not read replies. */
+final class ServerConnection extends FramedConnection {
+    private static final Duration FRAME_TIMEOUT = Duration.ofSeconds(30);
+    private static final long MAX_UNSENT_BYTES = 64 << 20;
+
+    /** Closing a socket with unread input resets it, which could discard the error before the client reads it. */
+    private static final Duration ERROR_LINGER = Duration.ofMillis(500);
+
+    private record Session(Caller caller, RequestBudget.Account account) {}
+
+    private final RpcServer server;
+    private @Nullable Session session;
+    private boolean isFrameTimerRunning;
+
+    ServerConnection(EventLoop eventLoop, Channel channel, RpcServer server) {
+        super(eventLoop, channel);
+        this.server = server;
+    }
+
+    @Override
+    void handleHandshake(SSLSession tlsSession) {
+        Caller caller = server.identifyCaller(tlsSession);
+        session = new Session(caller, server.openAccount(caller));
+    }
+
+    @Override
+    void handleClose(String reason) {
+        if (session != null) {
+            session.account().close();
+        }
+    }
+
+    @Override
+    void handleWritabilityChange() {
+        channel.config().setAutoRead(channel.isWritable());
+    }
+
+    @Override
+    void handleInput() {
+        if (!isFrameTimerRunning) {
+            isFrameTimerRunning = true;
+            eventLoop.execute(this::watchPartialFrame);
+        }
+    }
+
+    /** Closes a connection that holds a request's buffer without ever completing the frame. */
+    private void watchPartialFrame() {
+        long frameIndex = decoder.getPartialFrameIndex();
+        isFrameTimerRunning = frameIndex >= 0 && channel.isActive();
+        if (isFrameTimerRunning) {
+            eventLoop.schedule(FRAME_TIMEOUT, () -> {
+                if (decoder.getPartialFrameIndex() == frameIndex) {
+                    handleStreamError(ErrorCode.TIMEOUT, "a frame was incomplete after " + FRAME_TIMEOUT);
+                } else {
+                    watchPartialFrame();
+                }
+            });
+        }
+    }
+
+    @Override
+    public boolean acceptFrame(FrameHeader header) {
+        if (header.kind() == FrameHeader.PING) {
+            writeFrame(FrameHeader.PONG, 0, header.callId(), EMPTY_BODY);
+        } else if (header.kind() != FrameHeader.REQUEST || header.callId() == FrameHeader.CONNECTION_CALL_ID) {
+            rejectFrame(header.callId(), ErrorCode.MALFORMED, "expected a ping, or a request with a nonzero call ID");
+        } else if (session != null && session.account().tryReserve(header.bodyBytes())) {
+            return true;
+        } else {
+            rejectFrame(header.callId(), ErrorCode.OVERLOADED, "this connection has too many unanswered requests");
+        }
+        return false;
+    }
+
+    @Override
+    public void handleOversizedFrame(FrameHeader header) {
+        rejectFrame(
+                header.callId(), ErrorCode.TOO_LARGE, RpcNetwork.describeOversized("frame body", header.bodyBytes()));
+    }
+
+    @Override
+    public void handleFrame(FrameHeader header, byte[] body) {
+        Session current = session;
+        if (current == null) {
+            throw new IllegalStateException("a frame was accepted before the handshake");
+        }
+        ReplyChannel replyChannel = new ReplyChannel() {
+            @Override
+            public void send(CallResult<byte[]> reply) {
+                current.account().release(header.bodyBytes());
+                writeReply(header.callId(), reply);
+            }
+
+            @Override
+            public boolean isOpen() {
+                return channel.isActive();
+            }
+        };
+        eventLoop.runTask(() -> server.getNetwork().dispatch(current.caller(), header.methodId(), body, replyChannel));
+    }
+
+    @Override
+    public void handleStreamError(ErrorCode code, String message) {
+        rejectFrame(FrameHeader.CONNECTION_CALL_ID, code, message);
+        eventLoop.schedule(ERROR_LINGER, () -> closeConnection(message));
+    }
+
+    private void rejectFrame(int callId, ErrorCode code, String message) {
+        server.getNetwork().countError(code);
+        writeReply(callId, new CallResult.Failure<>(code, message));
+    }
+
+    private void writeReply(int callId, CallResult<byte[]> reply) {
+        if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+            closeConnection("the client does not read its replies");
+            return;
+        }
+        switch (reply) {
+            case CallResult.Success<byte[]> success -> writeFrame(FrameHeader.RESPONSE, 0, callId, success.value());
+            case CallResult.Failure<byte[]> failure ->
+                writeFrame(FrameHeader.ERROR, 0, callId, FrameHeader.ERROR_CODEC.encode(failure));
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.signonce.runtime.tls;
+
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.config.ConfigException;
+
+/** A certificate and its private key. The subject's O attribute is the organization and CN is the name. */
+public record TlsIdentity(X509Certificate certificate, PrivateKey privateKey) {
+    /** Reads a file that {@link #write} created, and refuses one that other users can read. */
+    public static TlsIdentity read(Path path) {
+        String text = AtomicFiles.readPrivate(path);
+        try {
+            return new TlsIdentity(Pem.parseCertificate(text), Pem.parsePrivateKey(text));
+        } catch (IllegalArgumentException exception) {
+            throw new ConfigException(path + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Returns the value of the subject attribute {@code type}, or an empty string if there is none. */
+    public static String getSubjectAttribute(X509Certificate certificate, String type) {
+        try {
+            return new LdapName(certificate.getSubjectX500Principal().getName())
+                    .getRdns().stream()
+                            .filter(attribute -> attribute.getType().equals(type))
+                            .map(attribute -> String.valueOf(attribute.getValue()))
+                            .findFirst()
+                            .orElse("");
+        } catch (InvalidNameException _) {
+            return "";
+        }
+    }
+
+    /** Writes the certificate and key as one PEM file that only its owner can read. */
+    public void write(Path path) {
+        AtomicFiles.writePrivate(
+                path, Pem.formatCertificate(certificate) + Pem.formatBlock(Pem.PRIVATE_KEY, privateKey.getEncoded()));
+    }
+
+    public String getOrganization() {
+        return getSubjectAttribute(certificate, "O");
+    }
+
+    public String getName() {
+        return getSubjectAttribute(certificate, "CN");
+    }
+
+    /** Omits the private key. */
+    @Override
+    public String toString() {
+        return "TlsIdentity[" + certificate.getSubjectX500Principal().getName() + "]";
+    }
+}
