@@ -1,0 +1,86 @@
+package org.signonce.client.watchtower;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.api.watchtower.FeedPage;
+import org.signonce.protocol.api.watchtower.FeedQuery;
+import org.signonce.protocol.api.watchtower.VoteReport;
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+
+/** Streams votes to watchtowers and follows their evidence feeds. Used on the environment's event loop. */
+public final class WatchtowerClient {
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Environment environment;
+    private final NetworkDirectory directory;
+    private final Map<Endpoint, ReportQueue> queueByEndpoint = new HashMap<>();
+
+    public WatchtowerClient(Environment environment, NetworkDirectory directory) {
+        this.environment = environment;
+        this.directory = directory;
+    }
+
+    /**
+     * Sends an encoded {@code CertificateBundle} to every member of a group. Never blocks: each member has a bounded
+     * queue with retries, which drops its oldest reports while the member is down.
+     *
+     * @param groupIndex {@link NetworkDirectory#getWatchtowerGroupIndex} of every spend in the bundle
+     */
+    public void reportVotes(int groupIndex, byte[] encodedBundle) {
+        sendReport(groupIndex, new VoteReport(false, encodedBundle));
+    }
+
+    /** Like {@link #reportVotes}, for spends that a guarantor refused for a conflict. Their votes are indexed too. */
+    public void reportConflicts(int groupIndex, byte[] encodedBundle) {
+        sendReport(groupIndex, new VoteReport(true, encodedBundle));
+    }
+
+    /** Passes each distinct, verified evidence of every watchtower to {@code listener}, old entries first. */
+    public Cancellable subscribeToEvidence(Consumer<Evidence> listener) {
+        return FeedSubscription.start(environment, this, false, listener);
+    }
+
+    /** Passes one verified evidence per equivocating operator to {@code listener}. */
+    public Cancellable subscribeToConvictions(Consumer<Evidence> listener) {
+        return FeedSubscription.start(environment, this, true, listener);
+    }
+
+    /** Reads one page of one watchtower's feed, without verifying it. */
+    public void readFeed(Endpoint watchtower, FeedQuery query, Consumer<CallResult<FeedPage>> callback) {
+        Duration timeout = CALL_TIMEOUT.plusMillis(query.waitMillis());
+        environment.getNetwork().call(watchtower, WatchtowerMethods.READ_FEED, query, timeout, callback);
+    }
+
+    /** Submits evidence that was found elsewhere to one watchtower. */
+    public void submitEvidence(Endpoint watchtower, Evidence evidence, Consumer<CallResult<Empty>> callback) {
+        environment.getNetwork().call(watchtower, WatchtowerMethods.SUBMIT_EVIDENCE, evidence, CALL_TIMEOUT, callback);
+    }
+
+    /** Returns the members of all watchtower groups. */
+    public List<Endpoint> listWatchtowers() {
+        return directory.watchtowerGroups().stream()
+                .flatMap(group -> group.members().stream())
+                .distinct()
+                .toList();
+    }
+
+    private void sendReport(int groupIndex, VoteReport report) {
+        EncodedRequest<Empty> request = EncodedRequest.of(WatchtowerMethods.REPORT_VOTES, report);
+        for (Endpoint member : directory.watchtowerGroups().get(groupIndex).members()) {
+            queueByEndpoint
+                    .computeIfAbsent(member, endpoint -> new ReportQueue(environment, endpoint))
+                    .add(request);
+        }
+    }
+}
