@@ -1,0 +1,192 @@
+package org.signonce.client.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.RefundRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Calls gateways. It sends each list at once and neither retries nor chooses a gateway. A callback receives a request's
+ * index and outcome exactly once. A failed call becomes an outcome, so callers have no separate error path.
+ */
+public final class GatewayClient {
+    private final Environment environment;
+
+    /** Receives the outcome of the request at {@code index}. */
+    @FunctionalInterface
+    public interface OutcomeCallback<T> {
+        void onOutcome(int index, T outcome);
+    }
+
+    public GatewayClient(Environment environment) {
+        this.environment = environment;
+    }
+
+    /**
+     * Submits payments and follows up those that are in progress, so no outcome is {@code IN_PROGRESS}. A call that may
+     * have reached the gateway yields {@code PENDING} for a wallet's request; a terminal's request yields {@code
+     * TIMED_OUT} or a refusal with {@code UNAVAILABLE}, and must be reversed unless another attempt is accepted.
+     */
+    public void submitPayments(
+            Endpoint gateway, List<PaymentRequest> requests, OutcomeCallback<PaymentOutcome> callback) {
+        splitIntoBatches(requests, callback, (batch, batchCallback) -> submitBatch(gateway, batch, batchCallback));
+    }
+
+    /** Reverses payments. Repeat a request while its outcome {@link SettlementOutcome#isRetryable is retryable}. */
+    public void reversePayments(
+            Endpoint gateway,
+            List<ReversalRequest> requests,
+            Duration timeout,
+            OutcomeCallback<SettlementOutcome> callback) {
+        callSettlementMethod(gateway, GatewayMethods.REVERSE_PAYMENTS, requests, timeout, callback);
+    }
+
+    public void refundPayments(
+            Endpoint gateway,
+            List<RefundRequest> requests,
+            Duration timeout,
+            OutcomeCallback<SettlementOutcome> callback) {
+        callSettlementMethod(gateway, GatewayMethods.REFUND_PAYMENTS, requests, timeout, callback);
+    }
+
+    public void getPaymentStatus(
+            Endpoint gateway,
+            List<StatusRequest> requests,
+            Duration timeout,
+            OutcomeCallback<SettlementOutcome> callback) {
+        callSettlementMethod(gateway, GatewayMethods.GET_PAYMENT_STATUS, requests, timeout, callback);
+    }
+
+    /** Fetches the gateway's upper bound on ledger time, in milliseconds. */
+    public void getTimeBound(Endpoint gateway, Duration timeout, Consumer<CallResult<Long>> callback) {
+        environment.getNetwork().call(gateway, GatewayMethods.GET_TIME_BOUND, Empty.INSTANCE, timeout, callback);
+    }
+
+    private void submitBatch(
+            Endpoint gateway, List<PaymentRequest> requests, OutcomeCallback<PaymentOutcome> callback) {
+        long startMillis = environment.getMonotonicMillis();
+        int timeoutMillis = 0;
+        for (PaymentRequest request : requests) {
+            timeoutMillis = Math.max(timeoutMillis, request.timeoutMillis());
+        }
+        Duration timeout = Duration.ofMillis(timeoutMillis);
+        environment.getNetwork().call(gateway, GatewayMethods.SUBMIT_PAYMENTS, requests, timeout, result -> {
+            switch (checkOutcomeCount(result, requests.size())) {
+                case CallResult.Success<List<PaymentOutcome>> success -> {
+                    long elapsedMillis = environment.getMonotonicMillis() - startMillis;
+                    deliverOutcomes(gateway, requests, success.value(), elapsedMillis, callback);
+                }
+                case CallResult.Failure<List<PaymentOutcome>> failure -> {
+                    for (int index = 0; index < requests.size(); index++) {
+                        callback.onOutcome(index, toPaymentOutcome(requests.get(index), failure.code()));
+                    }
+                }
+            }
+        });
+    }
+
+    private void deliverOutcomes(
+            Endpoint gateway,
+            List<PaymentRequest> requests,
+            List<PaymentOutcome> outcomes,
+            long elapsedMillis,
+            OutcomeCallback<PaymentOutcome> callback) {
+        List<PaymentRequest> followUps = new ArrayList<>();
+        List<Integer> followUpIndexes = new ArrayList<>();
+        for (int index = 0; index < requests.size(); index++) {
+            PaymentRequest request = requests.get(index);
+            if (outcomes.get(index).status() != PaymentOutcome.Status.IN_PROGRESS) {
+                callback.onOutcome(index, outcomes.get(index));
+            } else if (elapsedMillis >= request.timeoutMillis()) {
+                callback.onOutcome(index, toPaymentOutcome(request, ErrorCode.TIMEOUT));
+            } else {
+                followUps.add(request.withTimeoutMillis(request.timeoutMillis() - (int) elapsedMillis));
+                followUpIndexes.add(index);
+            }
+        }
+        if (!followUps.isEmpty()) {
+            submitBatch(
+                    gateway, followUps, (index, outcome) -> callback.onOutcome(followUpIndexes.get(index), outcome));
+        }
+    }
+
+    private static PaymentOutcome toPaymentOutcome(PaymentRequest request, ErrorCode code) {
+        if (request.credential() == null) {
+            return PaymentOutcome.PENDING;
+        }
+        return code == ErrorCode.TIMEOUT ? PaymentOutcome.TIMED_OUT : PaymentOutcome.ofRefusal(toRefusal(code));
+    }
+
+    private static RefusalCode toRefusal(ErrorCode code) {
+        return code == ErrorCode.OVERLOADED ? RefusalCode.OVERLOADED : RefusalCode.UNAVAILABLE;
+    }
+
+    private <Q> void callSettlementMethod(
+            Endpoint gateway,
+            Method<List<Q>, List<SettlementOutcome>> method,
+            List<Q> requests,
+            Duration timeout,
+            OutcomeCallback<SettlementOutcome> callback) {
+        splitIntoBatches(
+                requests,
+                callback,
+                (batch, batchCallback) -> environment
+                        .getNetwork()
+                        .call(
+                                gateway,
+                                method,
+                                batch,
+                                timeout,
+                                result -> deliverSettlementOutcomes(result, batch.size(), batchCallback)));
+    }
+
+    private static void deliverSettlementOutcomes(
+            CallResult<List<SettlementOutcome>> result, int count, OutcomeCallback<SettlementOutcome> callback) {
+        List<SettlementOutcome> outcomes = switch (checkOutcomeCount(result, count)) {
+            case CallResult.Success<List<SettlementOutcome>> success -> success.value();
+            case CallResult.Failure<List<SettlementOutcome>> failure ->
+                Collections.nCopies(count, SettlementOutcome.ofRefusal(toRefusal(failure.code())));
+        };
+        for (int index = 0; index < count; index++) {
+            callback.onOutcome(index, outcomes.get(index));
+        }
+    }
+
+    private static <T> CallResult<List<T>> checkOutcomeCount(CallResult<List<T>> result, int expectedCount) {
+        if (result instanceof CallResult.Success<List<T>> success
+                && success.value().size() != expectedCount) {
+            return new CallResult.Failure<>(
+                    ErrorCode.MALFORMED,
+                    "expected %d outcomes, got %d"
+                            .formatted(expectedCount, success.value().size()));
+        }
+        return result;
+    }
+
+    private static <Q, T> void splitIntoBatches(
+            List<Q> requests, OutcomeCallback<T> callback, BiConsumer<List<Q>, OutcomeCallback<T>> sender) {
+        for (int start = 0; start < requests.size(); start += GatewayMethods.MAX_BATCH_SIZE) {
+            int offset = start;
+            int end = Math.min(requests.size(), start + GatewayMethods.MAX_BATCH_SIZE);
+            sender.accept(
+                    List.copyOf(requests.subList(start, end)),
+                    (index, outcome) -> callback.onOutcome(offset + index, outcome));
+        }
+    }
+}
