@@ -2,14 +2,16 @@ package org.signonce.checker;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The result of checking one history.
  *
  * @param violations at most a few examples for each code; {@code counts} has the totals as {@code violation.CODE}
  * @param unsettled accepted transfers that are neither confirmed nor recorded as a bond claim
- * @param counts what the history contains, by snake_case name; sum them over the workers of a run, except for names
- *     that start with {@code max_}
+ * @param counts what the history contains, by snake_case name
+ * @param creditImbalances for each exported partition and each height from 1, a checksum of the credits sent minus
+ *     the credits received; it sums to 0 over all partitions
  */
 public record CheckReport(
         List<Violation> violations,
@@ -20,4 +22,28 @@ public record CheckReport(
         long reclaims,
         long reversals,
         long maxEvidenceDelayMs,
-        Map<String, Long> counts) {}
+        Map<String, Long> counts,
+        Map<Integer, List<Long>> creditImbalances) {
+
+    /**
+     * Combines the reports of workers that own disjoint wallets and together exported every ledger partition, and
+     * checks that the credits between those partitions balance.
+     */
+    public static CheckReport merge(List<CheckReport> reports) {
+        Findings findings = new Findings();
+        Map<Integer, List<Long>> imbalances = new TreeMap<>();
+        long claimedValue = 0;
+        long unpaidValue = 0;
+        for (CheckReport report : reports) {
+            findings.addReport(report);
+            imbalances.putAll(report.creditImbalances());
+            // One partition holds all claims, and several workers may have exported it.
+            claimedValue = Math.max(claimedValue, report.claimedValue());
+            unpaidValue = Math.max(unpaidValue, report.unpaidValue());
+        }
+        if (reports.size() > 1) {
+            LedgerChecker.checkCreditsBalance(imbalances, findings);
+        }
+        return findings.createReport(imbalances, claimedValue, unpaidValue);
+    }
+}

@@ -59,8 +59,8 @@ public final class HistoryWriter implements AutoCloseable {
     }
 
     /** Records the ledger's receipt for a certificate that a client submitted itself. */
-    public synchronized void recordSpendReceipt(byte[] spend, long receiptHeight) {
-        beginRecord(RecordType.SPEND_RECEIPT, 8, spend).putLong(receiptHeight);
+    public synchronized void recordSpendReceipt(byte[] spend, long receiptHeight, boolean refused) {
+        beginRecord(RecordType.SPEND_RECEIPT, 9, spend).putLong(receiptHeight).put((byte) (refused ? 1 : 0));
     }
 
     /** Records that a terminal learned that its reversal has a receipt. */
@@ -73,7 +73,7 @@ public final class HistoryWriter implements AutoCloseable {
         beginRecord(RecordType.REFUND, 1, spend).put((byte) (acknowledged ? 1 : 0));
     }
 
-    /** Records the ledger's receipt for a queued reclaim. */
+    /** Records the ledger's receipt for a reclaim, which must run in the batch at {@code receiptHeight}. */
     public synchronized void recordReclaimReceipt(byte[] ownerKey, byte[] lockId, long receiptHeight) {
         beginRecord(RecordType.RECLAIM_RECEIPT, 8, ownerKey, lockId).putLong(receiptHeight);
     }
@@ -91,12 +91,12 @@ public final class HistoryWriter implements AutoCloseable {
         beginRecord(RecordType.EQUIVOCATOR, 0, operatorKey);
     }
 
-    /** Records the raw signed header of a batch; every height from the first one is required. */
+    /** Records a response of the ledger's {@code get_batch}; every height from 0 is required. */
     public synchronized void recordLedgerHeader(byte[] header) {
         beginRecord(RecordType.LEDGER_HEADER, 0, header);
     }
 
-    /** Records one raw response of the ledger's export method; pages of a batch are numbered from 0. */
+    /** Records the entries of one {@code export_batch} response; pages of a batch are numbered from 0. */
     public synchronized void recordLedgerPage(int partitionIndex, long height, int pageIndex, byte[] page) {
         beginRecord(RecordType.LEDGER_PAGE, 16, page)
                 .putInt(partitionIndex)

@@ -1,0 +1,170 @@
+package org.signonce.checker;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import org.signonce.checker.wire.BatchFields.Summary;
+import org.signonce.checker.wire.BatchFields.Totals;
+import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.DomainHasher;
+import org.signonce.checker.wire.LedgerEntry;
+import org.signonce.checker.wire.LedgerEntry.AccountCredit;
+import org.signonce.checker.wire.LedgerEntry.BondCredit;
+import org.signonce.checker.wire.LedgerEntry.BondPosting;
+import org.signonce.checker.wire.LedgerEntry.BondRelease;
+import org.signonce.checker.wire.LedgerEntry.Claim;
+import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
+import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
+import org.signonce.checker.wire.LedgerEntry.CommitteeRegistration;
+import org.signonce.checker.wire.LedgerEntry.Conviction;
+import org.signonce.checker.wire.LedgerEntry.Funding;
+import org.signonce.checker.wire.LedgerEntry.Issue;
+import org.signonce.checker.wire.LedgerEntry.LockCredit;
+import org.signonce.checker.wire.LedgerEntry.OtherRegistration;
+import org.signonce.checker.wire.LedgerEntry.Reclaim;
+import org.signonce.checker.wire.LedgerEntry.Refund;
+import org.signonce.checker.wire.LedgerEntry.RefundPayment;
+import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.Reversal;
+import org.signonce.checker.wire.LedgerEntry.Settlement;
+import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
+import org.signonce.checker.wire.LedgerEntry.Transfer;
+import org.signonce.checker.wire.MerkleAccumulator;
+import org.signonce.checker.wire.SpendFields;
+import org.signonce.checker.wire.Wire;
+
+/**
+ * Recomputes one partition's summary of one batch from its entries.
+ *
+ * <p>The ledger sums credits before it delivers them, so they are matched with a linear checksum: sending adds {@code
+ * amount * weight(recipient)} modulo 2^64, and receiving subtracts it. A credit that is lost, repeated, altered or
+ * delivered to another recipient leaves a non-zero sum over the partitions.
+ */
+final class BatchReplay {
+    private static final long ACCOUNT_KIND = 1;
+    private static final long LOCK_VALUE_KIND = 2;
+    private static final long LOCK_FUNDING_KIND = 3;
+    private static final long BOND_KIND = 4;
+    private static final long REFUND_KIND = 5;
+    private static final long CLAIM_KIND = 6;
+
+    private final DomainHasher hasher;
+    private final DomainHasher operationsHasher;
+    private final DomainHasher creditsHasher;
+    private final MerkleAccumulator lockTree;
+    private long issued;
+    private long accounts;
+    private long locks;
+    private long bonds;
+    private long creditImbalance;
+
+    BatchReplay(Bytes32 networkId, Totals previous) {
+        hasher = new DomainHasher(networkId);
+        operationsHasher = new DomainHasher(networkId);
+        creditsHasher = new DomainHasher(networkId);
+        operationsHasher.beginHash("ledger/entries");
+        creditsHasher.beginHash("ledger/entries");
+        lockTree = new MerkleAccumulator(hasher);
+        issued = previous.issued();
+        accounts = previous.accounts();
+        locks = previous.locks();
+        bonds = previous.bonds();
+    }
+
+    void applyPage(ByteBuffer page) {
+        while (page.hasRemaining()) {
+            int start = page.position();
+            ByteBuffer entry = Wire.readBytes(page);
+            DomainHasher section = entry.get(0) < LedgerEntry.FIRST_CREDIT_TAG ? operationsHasher : creditsHasher;
+            section.addBytes(page.slice(start, page.position() - start));
+            applyEntry(LedgerEntry.read(entry, hasher));
+        }
+    }
+
+    Summary finishSummary() {
+        return new Summary(
+                lockTree.getNodeCount(),
+                lockTree.computeRoot(),
+                operationsHasher.finishHash(),
+                creditsHasher.finishHash(),
+                new Totals(issued, accounts, locks, bonds, issued - accounts - locks - bonds));
+    }
+
+    long getCreditImbalance() {
+        return creditImbalance;
+    }
+
+    private void applyEntry(LedgerEntry entry) {
+        switch (entry) {
+            case Settlement settlement -> applySettlement(settlement);
+            case Issue issue -> {
+                issued += issue.amount();
+                accounts += issue.amount();
+            }
+            case Transfer transfer -> accounts -= sendCredit(ACCOUNT_KIND, transfer.payee(), transfer.amount());
+            case Funding funding -> applyFunding(funding);
+            case BondPosting posting -> accounts -= sendCredit(BOND_KIND, posting.operator(), posting.amount());
+            case Reversal(var _, long amount, SpendFields spend) ->
+                sendRefund(spend.id(), spend.payee(), spend.owner(), amount);
+            case Refund(var _, long amount, SpendFields spend) ->
+                sendRefund(spend.id(), spend.payee(), spend.owner(), amount);
+            case RefundPayment payment -> accounts -= sendCredit(ACCOUNT_KIND, payment.owner(), payment.amount());
+            case Reclaim reclaim -> locks -= sendCredit(ACCOUNT_KIND, reclaim.owner(), reclaim.amount());
+            case ClaimPayment payment -> bonds -= sendCredit(ACCOUNT_KIND, payment.payee(), payment.amount());
+            case BondRelease release -> bonds -= sendCredit(ACCOUNT_KIND, release.operator(), release.amount());
+            case AccountCredit credit -> accounts += receiveCredit(ACCOUNT_KIND, credit.account(), credit.amount());
+            case LockCredit(var lock) -> {
+                locks += receiveCredit(LOCK_VALUE_KIND, Bytes32.ZERO, lock.amount());
+                receiveCredit(LOCK_FUNDING_KIND, lock.fundingId(), 1);
+                lockTree.addLeaf(lock.id());
+            }
+            case BondCredit credit -> bonds += receiveCredit(BOND_KIND, credit.operator(), credit.amount());
+            case RefundRequest(var spendId, var payer, var owner, long amount) ->
+                sendRefund(spendId, payer, owner, -amount);
+            case Claim claim -> receiveCredit(CLAIM_KIND ^ claim.payee().word0(), claim.spendId(), claim.amount());
+            case ClaimCancellation _, Conviction _, CommitteeRegistration _, OtherRegistration _ -> {}
+        }
+    }
+
+    private void applySettlement(Settlement settlement) {
+        SpendFields spend = settlement.spend();
+        switch (settlement.outcome()) {
+            case SETTLED, SETTLED_TO_ACCOUNT -> {
+                if (settlement.outcome() == SpendOutcome.SETTLED && spend.payeeLockId() != null) {
+                    locks -= sendCredit(LOCK_VALUE_KIND, Bytes32.ZERO, spend.amount());
+                    sendCredit(LOCK_FUNDING_KIND, spend.id(), 1);
+                } else {
+                    locks -= sendCredit(ACCOUNT_KIND, spend.payee(), spend.amount());
+                }
+            }
+            case RETURNED -> locks -= sendCredit(ACCOUNT_KIND, spend.owner(), spend.amount());
+            case CLAIMED -> sendCredit(CLAIM_KIND ^ spend.payee().word0(), spend.id(), spend.amount());
+            case CLAIM_VOIDED -> {}
+        }
+    }
+
+    private void applyFunding(Funding funding) {
+        accounts -= sendCredit(LOCK_VALUE_KIND, Bytes32.ZERO, funding.amount());
+        byte[] operationId = funding.operationId().toByteArray();
+        for (int index = 0; index < funding.lockCount(); index++) {
+            Bytes32 fundingId =
+                    hasher.computeHash("ledger/funding", ByteBuffer.wrap(operationId), Wire.encodeVarint(index));
+            sendCredit(LOCK_FUNDING_KIND, fundingId, 1);
+        }
+    }
+
+    private void sendRefund(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount) {
+        sendCredit(REFUND_KIND ^ payer.word0() ^ owner.word1(), spendId, amount);
+    }
+
+    /** Returns {@code amount}. */
+    private long sendCredit(long kind, Bytes32 recipient, long amount) {
+        long weight = HashCommon.murmurHash3(HashCommon.murmurHash3(kind) ^ recipient.word0()) + recipient.word3();
+        creditImbalance += amount * (weight | 1);
+        return amount;
+    }
+
+    /** Returns {@code amount}. */
+    private long receiveCredit(long kind, Bytes32 recipient, long amount) {
+        return -sendCredit(kind, recipient, -amount);
+    }
+}

@@ -1,0 +1,231 @@
+package org.signonce.checker;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.signonce.checker.history.HistoryReader;
+import org.signonce.checker.history.RecordType;
+import org.signonce.checker.history.SenderKind;
+import org.signonce.checker.history.TapOutcome;
+import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.DomainHasher;
+import org.signonce.checker.wire.LedgerEntry;
+import org.signonce.checker.wire.LedgerEntry.AccountCredit;
+import org.signonce.checker.wire.LedgerEntry.BondPosting;
+import org.signonce.checker.wire.LedgerEntry.Funding;
+import org.signonce.checker.wire.LedgerEntry.Issue;
+import org.signonce.checker.wire.LedgerEntry.LockCredit;
+import org.signonce.checker.wire.LedgerEntry.Reclaim;
+import org.signonce.checker.wire.LedgerEntry.Refund;
+import org.signonce.checker.wire.LedgerEntry.RefundPayment;
+import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.Reversal;
+import org.signonce.checker.wire.LedgerEntry.Settlement;
+import org.signonce.checker.wire.LedgerEntry.Transfer;
+import org.signonce.checker.wire.SpendFields;
+
+/** Joins the events of one bucket's owners by spend and by lock, and reports what a single event shows to be wrong. */
+final class BucketHistory {
+    private static final RecordType[] RECORD_TYPES = RecordType.values();
+    private static final SenderKind[] SENDER_KINDS = SenderKind.values();
+    private static final TapOutcome[] TAP_OUTCOMES = TapOutcome.values();
+
+    final Map<Bytes32, SpendHistory> spends = new HashMap<>();
+    final Map<Bytes32, LockHistory> locks = new HashMap<>();
+    final AccountBook accounts;
+    /** The owners that this worker's clients recorded. An exported partition may also hold other workers' owners. */
+    final Set<Bytes32> recordedOwners = new HashSet<>();
+
+    private final CheckContext context;
+    private final Findings findings;
+    private final DomainHasher hasher;
+
+    BucketHistory(CheckContext context) {
+        this.context = context;
+        this.findings = context.findings();
+        this.accounts = new AccountBook(context);
+        this.hasher = new DomainHasher(Bytes32.parseHex(context.facts().networkId()));
+    }
+
+    void addEvent(int type, long height, long order, ByteBuffer fields) {
+        switch (type) {
+            case EventRouter.LEDGER_ENTRY -> addEntry(LedgerEntry.read(fields, hasher), height, order);
+            case EventRouter.EXPECTED_LOCK -> getLock(Bytes32.readHash(fields)).isExpected = true;
+            case EventRouter.REFUND_DEBIT -> {
+                RefundPayment payment = (RefundPayment) LedgerEntry.read(fields, hasher);
+                accounts.addMovement(payment.payer(), height, order, -payment.amount());
+            }
+            default -> addClientRecord(RECORD_TYPES[type], fields);
+        }
+    }
+
+    private void addClientRecord(RecordType type, ByteBuffer fields) {
+        if (type == RecordType.RECLAIM_RECEIPT) {
+            recordedOwners.add(EventRouter.readKey(fields));
+            LockHistory lock = getLock(Bytes32.readHash(HistoryReader.readByteString(fields)));
+            lock.reclaimDueHeight = getEarlierHeight(lock.reclaimDueHeight, fields.getLong());
+            return;
+        }
+        SpendHistory history = getSpend(SpendFields.read(HistoryReader.readByteString(fields), hasher));
+        recordedOwners.add(history.spend.owner());
+        switch (type) {
+            case TAP -> addTap(history, fields);
+            case VOTE -> history.voterMask |= getMemberBit(history, EventRouter.readKey(fields));
+            case PROBE -> addProbe(history, EventRouter.readKey(fields), fields.get() == 1);
+            case CERTIFICATE -> history.addShownVotes(fields.getLong(), fields.getLong());
+            case SPEND_RECEIPT -> addReceipt(history, fields.getLong(), fields.get() == 1);
+            case REVERSAL_RECEIPT -> history.hasReversalReceipt = true;
+            case REFUND -> {
+                history.isRefundRequested = true;
+                history.isRefundAcknowledged |= fields.get() == 1;
+            }
+            default -> throw new IllegalStateException("record type " + type + " does not concern a spend");
+        }
+    }
+
+    private void addTap(SpendHistory history, ByteBuffer fields) {
+        long price = fields.getLong();
+        SenderKind sender = SENDER_KINDS[fields.get()];
+        TapOutcome outcome = TAP_OUTCOMES[fields.get()];
+        long voterMask = fields.getLong();
+        history.addShownVotes(voterMask, fields.getLong());
+        findings.addCount("taps", 1);
+        if (outcome != TapOutcome.ACCEPTED) {
+            history.hasFailedHonestTap |= sender == SenderKind.HONEST && outcome != TapOutcome.PENDING;
+            return;
+        }
+        history.acceptedTapCount++;
+        SpendFields spend = history.spend;
+        if (sender == SenderKind.INVALID || price != spend.amount()) {
+            findings.addViolation(
+                    Check.INVALID_PAYMENT_ACCEPTED,
+                    "spend %s of amount %d from a %s sender was accepted for price %d",
+                    spend.id(),
+                    spend.amount(),
+                    sender,
+                    price);
+        }
+        if (voterMask != 0 && !history.committee.isQuorum(voterMask)) {
+            findings.addViolation(
+                    Check.ACCEPTED_WITHOUT_QUORUM,
+                    "spend %s was accepted with %d votes",
+                    spend.id(),
+                    Long.bitCount(voterMask));
+        }
+    }
+
+    private void addProbe(SpendHistory history, Bytes32 operator, boolean voted) {
+        findings.addCount("probes", 1);
+        if (voted) {
+            history.voterMask |= getMemberBit(history, operator);
+            if (!context.committees().isEquivocator(operator)) {
+                findings.addViolation(
+                        Check.PROBE_SIGNED, "operator %s signed conflict probe %s", operator, history.spend.id());
+            }
+        }
+    }
+
+    private static void addReceipt(SpendHistory history, long height, boolean refused) {
+        history.isReceiptRefusal = refused && (history.receiptHeight < 0 || history.isReceiptRefusal);
+        history.receiptHeight = getEarlierHeight(history.receiptHeight, height);
+    }
+
+    private void addEntry(LedgerEntry entry, long height, long order) {
+        switch (entry) {
+            case Settlement settlement -> addSettlement(settlement, height, order);
+            case Reversal reversal -> addReversal(reversal, height);
+            case Refund refund -> {
+                accounts.addOperation(refund.operationId());
+                getSpend(refund.spend()).refundOrdered += refund.amount();
+            }
+            case RefundRequest request -> accounts.addRefundRequest(request.spendId(), height, request.amount());
+            case RefundPayment payment -> accounts.addRefundPayment(payment.spendId(), payment.amount());
+            case Reclaim reclaim -> addReclaim(reclaim, height, order);
+            case LockCredit(var created) -> {
+                LockHistory lock = getLock(created.id());
+                if (lock.lock != null) {
+                    findings.addViolation(Check.LOCK_CREATED_TWICE, "lock %s was created twice", created.id());
+                }
+                lock.lock = created;
+                lock.creationHeight = height;
+            }
+            case Issue(var id, var account, long amount) -> addOperation(id, account, height, order, amount);
+            case Transfer(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
+            case Funding(var id, var payer, long amount, var _) -> addOperation(id, payer, height, order, -amount);
+            case BondPosting(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
+            case AccountCredit(var account, long amount) -> accounts.addMovement(account, height, order, amount);
+            default -> throw new IllegalStateException("entry " + entry + " does not concern an owner");
+        }
+    }
+
+    private void addOperation(Bytes32 operationId, Bytes32 account, long height, long order, long amount) {
+        accounts.addOperation(operationId);
+        accounts.addMovement(account, height, order, amount);
+    }
+
+    private void addSettlement(Settlement settlement, long height, long order) {
+        SpendHistory history = getSpend(settlement.spend());
+        if (history.outcome != null) {
+            findings.addViolation(
+                    Check.SETTLED_TWICE,
+                    "spend %s is in batches %d and %d",
+                    history.spend.id(),
+                    history.settlementHeight,
+                    height);
+        }
+        if (!history.committee.isQuorum(settlement.voterMask())) {
+            findings.addViolation(Check.SETTLED_INVALID_SPEND, "spend %s settled without a quorum", history.spend.id());
+        }
+        history.outcome = settlement.outcome();
+        history.settlementHeight = height;
+        history.settlementOrder = order;
+        history.voterMask |= settlement.voterMask();
+    }
+
+    private void addReversal(Reversal reversal, long height) {
+        SpendHistory history = getSpend(reversal.spend());
+        if (history.reversalHeight >= 0) {
+            findings.addViolation(Check.REFUND_MISMATCH, "spend %s was reversed twice", history.spend.id());
+        }
+        history.reversalHeight = height;
+        history.isVoided = reversal.isVoided();
+        history.refundOrdered += reversal.refundAmount();
+    }
+
+    private void addReclaim(Reclaim reclaim, long height, long order) {
+        LockHistory lock = getLock(reclaim.lockId());
+        if (lock.reclaimHeight >= 0) {
+            findings.addViolation(Check.RANGE_PAID_TWICE, "lock %s was reclaimed twice", reclaim.lockId());
+        }
+        lock.reclaimHeight = height;
+        lock.reclaimOrder = order;
+        lock.reclaimedAmount = reclaim.amount();
+    }
+
+    private SpendHistory getSpend(SpendFields spend) {
+        SpendHistory history = spends.get(spend.id());
+        if (history == null) {
+            history = new SpendHistory(spend, context.committees().getCommittee(spend.committeeId()));
+            spends.put(spend.id(), history);
+            for (SpendFields.Range range : spend.inputs()) {
+                getLock(range.lockId()).uses.add(new LockHistory.Use(range.start(), range.end(), history));
+            }
+        }
+        return history;
+    }
+
+    LockHistory getLock(Bytes32 lockId) {
+        return locks.computeIfAbsent(lockId, _ -> new LockHistory());
+    }
+
+    private static long getMemberBit(SpendHistory history, Bytes32 operator) {
+        int memberIndex = history.committee.operators().indexOf(operator);
+        return memberIndex < 0 ? 0 : 1L << memberIndex;
+    }
+
+    private static long getEarlierHeight(long recordedHeight, long height) {
+        return recordedHeight < 0 ? height : Math.min(recordedHeight, height);
+    }
+}

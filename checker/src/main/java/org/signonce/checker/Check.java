@@ -1,0 +1,58 @@
+package org.signonce.checker;
+
+import java.util.Locale;
+
+/** Every way in which a history can fail, with the promise that it breaks. */
+enum Check {
+    DOUBLE_SIGNATURE("P1"),
+    PROBE_SIGNED("P1"),
+
+    DOUBLE_CERTIFICATE("P2"),
+    EVIDENCE_MISSING("P2"),
+    EVIDENCE_LATE("P2"),
+    EVIDENCE_FALSE("P2"),
+
+    TIMELY_SPEND_UNSETTLED("P3"),
+    TIMELY_SPEND_DISPLACED("P3"),
+    RECLAIM_EARLY("P3"),
+    RECEIPT_LOST("P3"),
+
+    INVALID_PAYMENT_ACCEPTED("P4"),
+    ACCEPTED_WITHOUT_QUORUM("P4"),
+    FAILED_TAP_CHARGED("P4"),
+    ACCEPTED_TAP_NOT_PAID("P4"),
+    REVERSAL_LOST("P4"),
+    RECLAIM_LATE("P4"),
+    RECLAIM_AMOUNT("P4"),
+
+    ACCEPTED_TWICE("exactly_once"),
+    SETTLED_TWICE("exactly_once"),
+    RANGE_PAID_TWICE("exactly_once"),
+    SETTLED_INVALID_SPEND("exactly_once"),
+    LOCK_CREATED_TWICE("exactly_once"),
+    OPERATION_REPEATED("exactly_once"),
+    REFUND_MISMATCH("exactly_once"),
+    CLAIM_MISMATCH("exactly_once"),
+
+    VALUE_NOT_CONSERVED("conservation"),
+    TOTALS_MISMATCH("conservation"),
+    CREDIT_MISMATCH("conservation"),
+    NEGATIVE_BALANCE("conservation"),
+
+    BROKEN_CHAIN("hash_chain"),
+    CONTENT_MISMATCH("hash_chain");
+
+    private final String promise;
+
+    Check(String promise) {
+        this.promise = promise;
+    }
+
+    String getPromise() {
+        return promise;
+    }
+
+    String getCode() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

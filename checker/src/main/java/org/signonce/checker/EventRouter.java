@@ -1,0 +1,179 @@
+package org.signonce.checker;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.checker.history.HistoryReader;
+import org.signonce.checker.history.RecordType;
+import org.signonce.checker.wire.BatchFields;
+import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.DomainHasher;
+import org.signonce.checker.wire.LedgerEntry;
+import org.signonce.checker.wire.LedgerEntry.AccountCredit;
+import org.signonce.checker.wire.LedgerEntry.BondPosting;
+import org.signonce.checker.wire.LedgerEntry.Claim;
+import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
+import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
+import org.signonce.checker.wire.LedgerEntry.CommitteeRegistration;
+import org.signonce.checker.wire.LedgerEntry.Conviction;
+import org.signonce.checker.wire.LedgerEntry.Funding;
+import org.signonce.checker.wire.LedgerEntry.Issue;
+import org.signonce.checker.wire.LedgerEntry.LockCredit;
+import org.signonce.checker.wire.LedgerEntry.Reclaim;
+import org.signonce.checker.wire.LedgerEntry.Refund;
+import org.signonce.checker.wire.LedgerEntry.RefundPayment;
+import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.Reversal;
+import org.signonce.checker.wire.LedgerEntry.Settlement;
+import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
+import org.signonce.checker.wire.LedgerEntry.Transfer;
+import org.signonce.checker.wire.SpendFields;
+import org.signonce.checker.wire.Wire;
+
+/**
+ * Sends the records of one block to the buckets of the keys that they concern. In the first pass it also passes the
+ * records that concern the whole network to the context.
+ */
+@SuppressWarnings("EnumOrdinal") // Client records keep the type byte of the file format.
+final class EventRouter {
+    /** The event types below are not {@link RecordType} ordinals. */
+    static final int LEDGER_ENTRY = -1;
+    /** A spend created a lock for this key; the fields are the lock's ID. */
+    static final int EXPECTED_LOCK = -2;
+    /** This key paid a refund; the fields are the ledger entry. */
+    static final int REFUND_DEBIT = -3;
+
+    private final CheckContext context;
+    private final OwnerBuckets buckets;
+    private final boolean isFirstPass;
+    private final DomainHasher hasher;
+    private int pageCount;
+
+    private EventRouter(CheckContext context, OwnerBuckets buckets, boolean isFirstPass) {
+        this.context = context;
+        this.buckets = buckets;
+        this.isFirstPass = isFirstPass;
+        this.hasher = new DomainHasher(Bytes32.parseHex(context.facts().networkId()));
+    }
+
+    static void routeBlock(HistoryReader.Block block, CheckContext context, OwnerBuckets buckets, boolean isFirstPass) {
+        EventRouter router = new EventRouter(context, buckets, isFirstPass);
+        block.readRecords((type, fields) -> router.routeRecord(block, type, fields));
+    }
+
+    private void routeRecord(HistoryReader.Block block, RecordType type, ByteBuffer fields) {
+        switch (type) {
+            case TAP, VOTE, PROBE, CERTIFICATE, SPEND_RECEIPT, REVERSAL_RECEIPT, REFUND -> {
+                Bytes32 owner = SpendFields.peekOwner(HistoryReader.readByteString(fields.duplicate()));
+                buckets.addEvent(owner, type.ordinal(), 0, 0, fields);
+            }
+            case RECLAIM_RECEIPT -> buckets.addEvent(readKey(fields.duplicate()), type.ordinal(), 0, 0, fields);
+            case LEDGER_PAGE -> routePage(block, fields);
+            case EVIDENCE, EQUIVOCATOR, LEDGER_HEADER -> {
+                if (isFirstPass) {
+                    addNetworkRecord(type, fields);
+                }
+            }
+        }
+    }
+
+    private void addNetworkRecord(RecordType type, ByteBuffer fields) {
+        if (type == RecordType.EQUIVOCATOR) {
+            context.committees().addEquivocator(readKey(fields));
+        } else if (type == RecordType.LEDGER_HEADER) {
+            context.ledger().addBatch(BatchFields.read(HistoryReader.readByteString(fields), hasher));
+        } else {
+            SpendFields first = SpendFields.read(HistoryReader.readByteString(fields), hasher);
+            SpendFields second = SpendFields.read(HistoryReader.readByteString(fields), hasher);
+            context.evidence().addEvidence(first, second, readKey(fields), fields.get() == 1, fields.getLong());
+        }
+    }
+
+    private void routePage(HistoryReader.Block block, ByteBuffer fields) {
+        ByteBuffer page = HistoryReader.readByteString(fields);
+        int partition = fields.getInt();
+        long height = fields.getLong();
+        int pageIndex = fields.getInt();
+        int indexInBlock = pageCount++;
+        if (isFirstPass
+                && !context.ledger().addPage(partition, height, pageIndex, () -> loadPage(block, indexInBlock))) {
+            throw new IllegalArgumentException(
+                    "page %d of batch %d, partition %d is recorded twice".formatted(pageIndex, height, partition));
+        }
+        while (page.hasRemaining()) {
+            long order = (long) pageIndex << 32 | page.position();
+            ByteBuffer entryBytes = Wire.readBytes(page);
+            routeEntry(LedgerEntry.read(entryBytes.duplicate(), hasher), height, order, entryBytes);
+        }
+    }
+
+    private void routeEntry(LedgerEntry entry, long height, long order, ByteBuffer entryBytes) {
+        Bytes32 key = getSubjectKey(entry);
+        if (key != null) {
+            buckets.addEvent(key, LEDGER_ENTRY, height, order, entryBytes);
+        }
+        if (entry instanceof RefundPayment payment) {
+            buckets.addEvent(payment.payer(), REFUND_DEBIT, height, order, entryBytes);
+        } else if (entry instanceof Settlement(SpendOutcome outcome, var _, SpendFields spend)) {
+            Bytes32 lockId = spend.payeeLockId();
+            if (outcome == SpendOutcome.SETTLED && lockId != null) {
+                buckets.addEvent(spend.payee(), EXPECTED_LOCK, height, order, ByteBuffer.wrap(lockId.toByteArray()));
+            }
+        } else if (isFirstPass) {
+            addNetworkEntry(entry);
+        }
+    }
+
+    /** Returns the owner or account whose checks need {@code entry}, or null if there is none. */
+    private static @Nullable Bytes32 getSubjectKey(LedgerEntry entry) {
+        return switch (entry) {
+            case Settlement settlement -> settlement.spend().owner();
+            case Reversal reversal -> reversal.spend().owner();
+            case Refund refund -> refund.spend().owner();
+            case RefundRequest request -> request.owner();
+            case RefundPayment payment -> payment.owner();
+            case Reclaim reclaim -> reclaim.owner();
+            case LockCredit credit -> credit.lock().terms().owner();
+            case Issue issue -> issue.account();
+            case Transfer transfer -> transfer.payer();
+            case Funding funding -> funding.payer();
+            case BondPosting posting -> posting.payer();
+            case AccountCredit credit -> credit.account();
+            default -> null;
+        };
+    }
+
+    private void addNetworkEntry(LedgerEntry entry) {
+        switch (entry) {
+            case Claim claim -> context.claims().addClaim(claim.spendId(), claim.amount());
+            case ClaimPayment payment -> context.claims().addPayment(payment.spendId(), payment.amount());
+            case ClaimCancellation cancellation -> context.claims().addCancellation(cancellation.spendId());
+            case CommitteeRegistration(int committeeId, var operators, int threshold) ->
+                context.committees().addCommittee(committeeId, new CommitteeTable.Committee(threshold, operators));
+            case Conviction(SpendFields first, SpendFields second)
+            when !first.conflictsWith(second) ->
+                context.findings()
+                        .addViolation(
+                                Check.EVIDENCE_FALSE,
+                                "the ledger convicted on spends %s and %s, which do not conflict",
+                                first.id(),
+                                second.id());
+            default -> {}
+        }
+    }
+
+    private static ByteBuffer loadPage(HistoryReader.Block block, int indexInBlock) {
+        List<ByteBuffer> pages = new ArrayList<>();
+        block.readRecords((type, fields) -> {
+            if (type == RecordType.LEDGER_PAGE) {
+                pages.add(HistoryReader.readByteString(fields));
+            }
+        });
+        return pages.get(indexInBlock);
+    }
+
+    static Bytes32 readKey(ByteBuffer fields) {
+        return Bytes32.readKey(HistoryReader.readByteString(fields));
+    }
+}

@@ -1,0 +1,50 @@
+package org.signonce.checker;
+
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.SpendFields;
+
+/** When independent subscribers first received each piece of evidence. Thread-safe. */
+final class EvidenceIndex {
+    static final long NEVER = Long.MAX_VALUE;
+
+    private record Equivocation(Bytes32 operator, Set<Bytes32> spendIds) {}
+
+    private final Map<Equivocation, Long> timesMs = new ConcurrentHashMap<>();
+    private final Map<Bytes32, Long> convictionTimesMs = new ConcurrentHashMap<>();
+    private final Queue<String> invalidEvidence = new ConcurrentLinkedQueue<>();
+
+    void addEvidence(SpendFields first, SpendFields second, Bytes32 operator, boolean verified, long timeMs) {
+        if (!verified || !first.conflictsWith(second)) {
+            invalidEvidence.add("spends %s and %s against operator %s".formatted(first.id(), second.id(), operator));
+            return;
+        }
+        timesMs.merge(new Equivocation(operator, Set.of(first.id(), second.id())), timeMs, Math::min);
+        convictionTimesMs.merge(operator, timeMs, Math::min);
+    }
+
+    /** Returns when evidence of these two votes first arrived, or {@link #NEVER}. */
+    long getEvidenceTimeMs(Bytes32 operator, Bytes32 firstSpendId, Bytes32 secondSpendId) {
+        return timesMs.getOrDefault(new Equivocation(operator, Set.of(firstSpendId, secondSpendId)), NEVER);
+    }
+
+    /** Returns when any evidence against {@code operator} first arrived, or {@link #NEVER}. */
+    long getConvictionTimeMs(Bytes32 operator) {
+        return convictionTimesMs.getOrDefault(operator, NEVER);
+    }
+
+    void checkEvidence(CommitteeTable committees, Findings findings) {
+        findings.addCount("max_convicted_operators", convictionTimesMs.size());
+        findings.addCount("max_evidence_records", timesMs.size());
+        invalidEvidence.forEach(text -> findings.addViolation(Check.EVIDENCE_FALSE, "invalid evidence: %s", text));
+        for (Bytes32 operator : convictionTimesMs.keySet()) {
+            if (!committees.isEquivocator(operator)) {
+                findings.addViolation(Check.DOUBLE_SIGNATURE, "valid evidence names honest operator %s", operator);
+            }
+        }
+    }
+}

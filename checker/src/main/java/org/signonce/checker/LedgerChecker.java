@@ -1,0 +1,181 @@
+package org.signonce.checker;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.signonce.checker.history.NetworkFacts;
+import org.signonce.checker.wire.BatchFields;
+import org.signonce.checker.wire.BatchFields.Summary;
+import org.signonce.checker.wire.BatchFields.Totals;
+import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.DomainHasher;
+import org.signonce.checker.wire.MerkleAccumulator;
+
+/** Checks the hash chain, that each header commits to the exported entries, and conservation at every batch. */
+final class LedgerChecker {
+    private record PageKey(long height, int pageIndex) {}
+
+    private final NetworkFacts facts;
+    private final Bytes32 networkId;
+    private final Findings findings;
+    private final NavigableMap<Long, BatchFields> batches = new ConcurrentSkipListMap<>();
+    private final Map<Integer, NavigableMap<PageKey, Supplier<ByteBuffer>>> pagesByPartition =
+            new ConcurrentHashMap<>();
+
+    LedgerChecker(NetworkFacts facts, Findings findings) {
+        this.facts = facts;
+        this.networkId = Bytes32.parseHex(facts.networkId());
+        this.findings = findings;
+    }
+
+    void addBatch(BatchFields batch) {
+        BatchFields earlier = batches.putIfAbsent(batch.header().height(), batch);
+        if (earlier != null && !earlier.headerHash().equals(batch.headerHash())) {
+            findings.addViolation(
+                    Check.BROKEN_CHAIN,
+                    "two headers have height %d",
+                    batch.header().height());
+        }
+    }
+
+    /** {@code loader} reads the page again when its batch is replayed. Returns false for a repeated page. */
+    boolean addPage(int partition, long height, int pageIndex, Supplier<ByteBuffer> loader) {
+        return pagesByPartition
+                        .computeIfAbsent(
+                                partition,
+                                _ -> new ConcurrentSkipListMap<>(Comparator.comparingLong(PageKey::height)
+                                        .thenComparingInt(PageKey::pageIndex)))
+                        .putIfAbsent(new PageKey(height, pageIndex), loader)
+                == null;
+    }
+
+    long getLastHeight() {
+        return batches.isEmpty() ? 0 : batches.lastKey();
+    }
+
+    boolean hasAllPartitions() {
+        return pagesByPartition.size() == facts.ledgerPartitionCount();
+    }
+
+    /** Returns {@link CheckReport#creditImbalances}. */
+    Map<Integer, List<Long>> checkBatches() {
+        findings.addCount("max_ledger_height", getLastHeight());
+        if (batches.size() != getLastHeight() + 1) {
+            findings.addViolation(
+                    Check.BROKEN_CHAIN, "heights 0 to %d have only %d headers", getLastHeight(), batches.size());
+            return Map.of();
+        }
+        if (!List.copyOf(batches.values()).parallelStream()
+                .map(this::checkHeader)
+                .reduce(true, Boolean::logicalAnd)) {
+            return Map.of();
+        }
+        Map<Integer, List<Long>> imbalances = new ConcurrentHashMap<>();
+        List.copyOf(pagesByPartition.entrySet()).parallelStream().forEach(partition -> {
+            long[] values = LongStream.rangeClosed(1, getLastHeight())
+                    .parallel()
+                    .map(height -> replayBatch(partition.getKey(), height, partition.getValue()))
+                    .toArray();
+            imbalances.put(partition.getKey(), Arrays.stream(values).boxed().toList());
+        });
+        if (hasAllPartitions()) {
+            checkCreditsBalance(imbalances, findings);
+        }
+        return new TreeMap<>(imbalances);
+    }
+
+    /** {@code imbalances} must cover every partition. */
+    static void checkCreditsBalance(Map<Integer, List<Long>> imbalances, Findings findings) {
+        int batchCount = imbalances.values().stream().mapToInt(List::size).min().orElse(0);
+        for (int index = 0; index < batchCount; index++) {
+            long sum = 0;
+            for (List<Long> partitionImbalances : imbalances.values()) {
+                sum += partitionImbalances.get(index);
+            }
+            if (sum != 0) {
+                findings.addViolation(
+                        Check.CREDIT_MISMATCH,
+                        "batch %d: the credits that partitions %s received differ from those that they sent",
+                        index + 1,
+                        imbalances.keySet());
+            }
+        }
+    }
+
+    /** Returns whether the batch has a summary for each partition. */
+    private boolean checkHeader(BatchFields batch) {
+        BatchFields.Header header = batch.header();
+        long height = header.height();
+        Bytes32 expectedPrevious =
+                height == 0 ? Bytes32.ZERO : getBatch(height - 1).headerHash();
+        if (!header.previousHash().equals(expectedPrevious)) {
+            findings.addViolation(Check.BROKEN_CHAIN, "batch %d: previousHash is not the preceding header", height);
+        }
+        if (header.timeMs() != facts.getLedgerTimeMs(height)) {
+            findings.addViolation(Check.BROKEN_CHAIN, "batch %d has timeMs=%d", height, header.timeMs());
+        }
+        if (!batch.isSignedBy(Bytes32.parseHex(facts.ledgerKey()))) {
+            findings.addViolation(Check.BROKEN_CHAIN, "batch %d: the ledger's signature is invalid", height);
+        }
+        MerkleAccumulator lockTree = new MerkleAccumulator(new DomainHasher(networkId));
+        long heldMinusIssued = 0;
+        for (Summary summary : batch.summaries()) {
+            lockTree.addNode(summary.lockRoot());
+            Totals totals = summary.totals();
+            heldMinusIssued += totals.accounts() + totals.locks() + totals.bonds() - totals.issued();
+        }
+        if (heldMinusIssued != 0) {
+            findings.addViolation(
+                    Check.VALUE_NOT_CONSERVED,
+                    "batch %d: accounts + locks + bonds - issued = %d",
+                    height,
+                    heldMinusIssued);
+        }
+        boolean isComplete = batch.summaries().size() == (height == 0 ? 0 : facts.ledgerPartitionCount());
+        if (!isComplete
+                || !batch.summariesHash().equals(header.contentRoot())
+                || !lockTree.computeRoot().equals(header.lockRoot())) {
+            findings.addViolation(Check.CONTENT_MISMATCH, "batch %d: the header does not match its summaries", height);
+        }
+        return isComplete;
+    }
+
+    private long replayBatch(int partition, long height, NavigableMap<PageKey, Supplier<ByteBuffer>> pages) {
+        Totals previous = height == 1
+                ? Totals.ZERO
+                : getBatch(height - 1).summaries().get(partition).totals();
+        BatchReplay replay = new BatchReplay(networkId, previous);
+        pages.subMap(new PageKey(height, 0), new PageKey(height + 1, 0))
+                .values()
+                .forEach(loader -> replay.applyPage(loader.get()));
+        Summary expected = replay.finishSummary();
+        Summary stated = getBatch(height).summaries().get(partition);
+        if (!expected.equals(stated)) {
+            boolean hasSameEntries = expected.operationsHash().equals(stated.operationsHash())
+                    && expected.creditsHash().equals(stated.creditsHash());
+            findings.addViolation(
+                    hasSameEntries && !expected.totals().equals(stated.totals())
+                            ? Check.TOTALS_MISMATCH
+                            : Check.CONTENT_MISMATCH,
+                    "batch %d, partition %d: the entries give %s, but the header states %s",
+                    height,
+                    partition,
+                    expected,
+                    stated);
+        }
+        return replay.getCreditImbalance();
+    }
+
+    private BatchFields getBatch(long height) {
+        return Objects.requireNonNull(batches.get(height));
+    }
+}

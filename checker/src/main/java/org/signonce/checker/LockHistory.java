@@ -1,0 +1,27 @@
+package org.signonce.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.checker.wire.LockFields;
+
+/** Everything that clients and the ledger recorded about one lock. A height of -1 means that there is no record. */
+final class LockHistory {
+    /** The coins {@code [start, end)} that a spend names in this lock. */
+    record Use(long start, long end, SpendHistory spend) {}
+
+    final List<Use> uses = new ArrayList<>(2);
+
+    /** Null if the ledger never created the lock. */
+    @Nullable
+    LockFields lock;
+
+    long creationHeight = -1;
+    /** A settled spend names this lock as its payee. */
+    boolean isExpected;
+
+    long reclaimDueHeight = -1;
+    long reclaimHeight = -1;
+    long reclaimOrder;
+    long reclaimedAmount;
+}

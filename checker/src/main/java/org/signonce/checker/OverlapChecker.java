@@ -1,0 +1,150 @@
+package org.signonce.checker;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
+
+/** Finds every pair of conflicting spends in one bucket and checks P1 and P2 on it. */
+final class OverlapChecker {
+    private static final long EVIDENCE_DEADLINE_MS = 5_000;
+
+    private final CheckContext context;
+    private final Findings findings;
+    private final BucketHistory bucket;
+    /** Two spends may overlap in several locks. */
+    private final Set<Set<Bytes32>> checkedPairs = new HashSet<>();
+
+    private final Set<Bytes32> spendsOverlappingSettled = new HashSet<>();
+
+    OverlapChecker(CheckContext context, BucketHistory bucket) {
+        this.context = context;
+        this.findings = context.findings();
+        this.bucket = bucket;
+    }
+
+    void checkOverlaps() {
+        bucket.locks.values().forEach(this::sweepLock);
+        for (SpendHistory history : bucket.spends.values()) {
+            boolean isClaim = history.outcome == SpendOutcome.CLAIMED || history.outcome == SpendOutcome.CLAIM_VOIDED;
+            if (isClaim && !spendsOverlappingSettled.contains(history.spend.id())) {
+                findings.addViolation(
+                        Check.CLAIM_MISMATCH, "spend %s is a claim, but overlaps no settled spend", history.spend.id());
+            }
+        }
+    }
+
+    private void sweepLock(LockHistory lock) {
+        if (lock.uses.size() < 2) {
+            return;
+        }
+        lock.uses.sort(Comparator.comparingLong(LockHistory.Use::start));
+        List<LockHistory.Use> open = new ArrayList<>();
+        for (LockHistory.Use use : lock.uses) {
+            if (use.spend().voterMask != 0 || use.spend().hasQuorum()) {
+                open.removeIf(earlier -> earlier.end() <= use.start());
+                open.forEach(earlier -> checkPair(earlier.spend(), use.spend()));
+                open.add(use);
+            }
+        }
+    }
+
+    private void checkPair(SpendHistory first, SpendHistory second) {
+        Bytes32 firstId = first.spend.id();
+        Bytes32 secondId = second.spend.id();
+        if (firstId.equals(secondId) || !checkedPairs.add(Set.of(firstId, secondId))) {
+            return;
+        }
+        if (first.hasConsumedInputs()) {
+            spendsOverlappingSettled.add(secondId);
+        }
+        if (second.hasConsumedInputs()) {
+            spendsOverlappingSettled.add(firstId);
+        }
+        if (first.hasConsumedInputs() && second.hasConsumedInputs()) {
+            findings.addViolation(
+                    Check.RANGE_PAID_TWICE, "conflicting spends %s and %s both settled", firstId, secondId);
+        }
+        int equivocatorCount = checkSharedVoters(first, second);
+        if (first.hasQuorum() && second.hasQuorum()) {
+            if (bucket.recordedOwners.contains(first.spend.owner())) {
+                findings.addCount("double_certificates", 1);
+            }
+            if (equivocatorCount < first.committee.getQuorumOverlap()) {
+                findings.addViolation(
+                        Check.DOUBLE_CERTIFICATE,
+                        "conflicting spends %s and %s both have a quorum, with %d equivocators",
+                        firstId,
+                        secondId,
+                        equivocatorCount);
+            }
+        }
+    }
+
+    /** Returns the number of declared equivocators in the committee. */
+    private int checkSharedVoters(SpendHistory first, SpendHistory second) {
+        int equivocatorCount = 0;
+        List<Bytes32> operators = first.committee.operators();
+        boolean isSameCommittee = first.spend.committeeId() == second.spend.committeeId();
+        for (int member = 0; member < operators.size(); member++) {
+            Bytes32 operator = operators.get(member);
+            boolean signedBoth = isSameCommittee && ((first.voterMask & second.voterMask) >>> member & 1) == 1;
+            if (context.committees().isEquivocator(operator)) {
+                equivocatorCount++;
+                if (signedBoth) {
+                    checkEvidenceDelay(first, second, member);
+                }
+            } else if (signedBoth) {
+                findings.addViolation(
+                        Check.DOUBLE_SIGNATURE,
+                        "operator %s signed conflicting spends %s and %s",
+                        operator,
+                        first.spend.id(),
+                        second.spend.id());
+            }
+        }
+        return equivocatorCount;
+    }
+
+    /**
+     * Feeds keep a bounded amount of evidence for each operator, so evidence of another equivocation satisfies the
+     * deadline too. The reported delay is that of this pair's own evidence whenever it was published.
+     */
+    private void checkEvidenceDelay(SpendHistory first, SpendHistory second, int member) {
+        long shownTimeMs = Math.max(first.getShownTimeMs(member), second.getShownTimeMs(member));
+        if (shownTimeMs == EvidenceIndex.NEVER) {
+            return;
+        }
+        findings.addCount("equivocations_shown", 1);
+        Bytes32 operator = first.committee.operators().get(member);
+        long evidenceTimeMs = context.evidence().getEvidenceTimeMs(operator, first.spend.id(), second.spend.id());
+        if (evidenceTimeMs == EvidenceIndex.NEVER) {
+            evidenceTimeMs = context.evidence().getConvictionTimeMs(operator);
+        } else {
+            findings.addCount("equivocations_with_own_evidence", 1);
+        }
+        if (evidenceTimeMs == EvidenceIndex.NEVER) {
+            findings.addViolation(
+                    Check.EVIDENCE_MISSING,
+                    "no evidence names operator %s, which signed %s and %s",
+                    operator,
+                    first.spend.id(),
+                    second.spend.id());
+            return;
+        }
+        long delayMs = Math.max(0, evidenceTimeMs - shownTimeMs);
+        findings.addCount("max_evidence_delay_ms", delayMs);
+        if (delayMs > EVIDENCE_DEADLINE_MS) {
+            findings.addViolation(
+                    Check.EVIDENCE_LATE,
+                    "evidence that operator %s signed %s and %s took %d ms",
+                    operator,
+                    first.spend.id(),
+                    second.spend.id(),
+                    delayMs);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+package org.signonce.checker;
+
+import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
+import org.signonce.checker.wire.LockFields;
+import org.signonce.checker.wire.SpendFields;
+
+/** Checks P3, P4 and exactly-once settlement for the spends and locks of one bucket. */
+final class SettlementChecker {
+    private final CheckContext context;
+    private final Findings findings;
+    private final BucketHistory bucket;
+
+    SettlementChecker(CheckContext context, BucketHistory bucket) {
+        this.context = context;
+        this.findings = context.findings();
+        this.bucket = bucket;
+    }
+
+    void checkSettlement() {
+        for (SpendHistory history : bucket.spends.values()) {
+            checkInputs(history);
+            checkArrival(history);
+            checkReversal(history);
+            if (history.acceptedTapCount > 0) {
+                checkAcceptedTap(history);
+            } else if (history.hasFailedHonestTap || history.hasReversalReceipt) {
+                checkFailedTap(history);
+            }
+        }
+        bucket.locks.forEach(this::checkLock);
+    }
+
+    /** A spend on the ledger lies within locks of its owner that existed and were not yet reclaimed. */
+    private void checkInputs(SpendHistory history) {
+        if (history.outcome == null) {
+            return;
+        }
+        SpendFields spend = history.spend;
+        for (SpendFields.Range range : spend.inputs()) {
+            LockHistory lockHistory = bucket.getLock(range.lockId());
+            LockFields lock = lockHistory.lock;
+            if (lock == null
+                    || lockHistory.creationHeight >= history.settlementHeight
+                    || !lock.terms().owner().equals(spend.owner())
+                    || lock.terms().committeeId() != spend.committeeId()
+                    || range.end() > lock.amount()) {
+                findings.addViolation(
+                        Check.SETTLED_INVALID_SPEND, "spend %s settled with invalid input %s", spend.id(), range);
+            } else if (history.hasConsumedInputs() && isAfterReclaim(history, lockHistory)) {
+                findings.addViolation(
+                        Check.RANGE_PAID_TWICE, "spend %s settled after the reclaim of lock %s", spend.id(), lock.id());
+            }
+        }
+    }
+
+    private static boolean isAfterReclaim(SpendHistory history, LockHistory lock) {
+        return lock.reclaimHeight >= 0
+                && (history.settlementHeight == lock.reclaimHeight
+                        ? history.settlementOrder > lock.reclaimOrder
+                        : history.settlementHeight > lock.reclaimHeight);
+    }
+
+    /** P3: an accepted spend, or a certificate that reached the ledger in time, is confirmed. */
+    private void checkArrival(SpendHistory history) {
+        boolean isAccepted = history.acceptedTapCount > 0;
+        if (history.outcome != null) {
+            if (isAccepted && !context.isConfirmed(history.settlementHeight)) {
+                findings.addCount("unsettled", 1);
+            }
+            return;
+        }
+        Bytes32 spendId = history.spend.id();
+        if (isAccepted) {
+            findings.addCount("unsettled", 1);
+        }
+        if (isAccepted || hasTimelyReceipt(history)) {
+            if (history.spend.inputs().stream().anyMatch(range -> bucket.getLock(range.lockId()).reclaimHeight >= 0)) {
+                findings.addViolation(Check.TIMELY_SPEND_DISPLACED, "a reclaim displaced spend %s", spendId);
+            } else {
+                findings.addViolation(Check.TIMELY_SPEND_UNSETTLED, "spend %s is in no batch", spendId);
+            }
+        } else if (hasExportedReceipt(history) && !history.isReceiptRefusal) {
+            findings.addViolation(
+                    Check.RECEIPT_LOST,
+                    "spend %s has a receipt for batch %d, but no entry",
+                    spendId,
+                    history.receiptHeight);
+        }
+    }
+
+    private boolean hasExportedReceipt(SpendHistory history) {
+        return history.receiptHeight >= 0
+                && history.receiptHeight <= context.ledger().getLastHeight();
+    }
+
+    private boolean hasTimelyReceipt(SpendHistory history) {
+        if (!hasExportedReceipt(history) || !history.hasQuorum()) {
+            return false;
+        }
+        long confirmedByMs = context.facts().getLedgerTimeMs(history.receiptHeight)
+                + context.facts().settlementMarginMs();
+        return history.spend.inputs().stream()
+                .map(range -> bucket.getLock(range.lockId()).lock)
+                .allMatch(lock -> lock != null && confirmedByMs <= lock.terms().fallbackTimeMs());
+    }
+
+    /** The reversal's decision, the spend's outcome and the refunds agree, whatever the terminal decided. */
+    private void checkReversal(SpendHistory history) {
+        SpendFields spend = history.spend;
+        if (history.reversalHeight >= 0 && bucket.recordedOwners.contains(spend.owner())) {
+            findings.addCount("reversals", 1);
+        }
+        if (history.hasReversalReceipt && history.reversalHeight < 0) {
+            findings.addViolation(
+                    Check.REVERSAL_LOST, "the reversal of spend %s has a receipt, but no entry", spend.id());
+        }
+        boolean isTreatedAsVoided =
+                history.outcome == SpendOutcome.RETURNED || history.outcome == SpendOutcome.CLAIM_VOIDED;
+        boolean wasCredited = history.isPayeeCredited() || history.outcome == SpendOutcome.CLAIMED;
+        if (history.refundOrdered > (wasCredited ? spend.amount() : 0)
+                || (isTreatedAsVoided && !history.isVoided)
+                || (history.isVoided && history.isPayeeCredited())) {
+            findings.addViolation(
+                    Check.REFUND_MISMATCH,
+                    "spend %s of amount %d has outcome=%s, voided=%s and refunds of %d",
+                    spend.id(),
+                    spend.amount(),
+                    history.outcome,
+                    history.isVoided,
+                    history.refundOrdered);
+        }
+    }
+
+    /** The shopper's net debit is the price, unless the merchant refunded it. */
+    private void checkAcceptedTap(SpendHistory history) {
+        SpendFields spend = history.spend;
+        findings.addCount("accepted_taps", 1);
+        if (history.acceptedTapCount > 1) {
+            findings.addViolation(
+                    Check.ACCEPTED_TWICE, "spend %s was accepted in %d taps", spend.id(), history.acceptedTapCount);
+        }
+        boolean isMoneyBack = history.isVoided || history.refundOrdered > 0;
+        if (isMoneyBack && !history.isRefundRequested) {
+            findings.addViolation(
+                    Check.ACCEPTED_TAP_NOT_PAID,
+                    "accepted spend %s was reversed or refunded without the merchant's request",
+                    spend.id());
+        }
+        if (history.isRefundAcknowledged) {
+            findings.addCount("merchant_refunds", 1);
+            if (history.isPayeeCredited() && history.refundOrdered != spend.amount()) {
+                findings.addViolation(
+                        Check.REFUND_MISMATCH,
+                        "the acknowledged refund of spend %s ordered %d of %d",
+                        spend.id(),
+                        history.refundOrdered,
+                        spend.amount());
+            }
+        }
+    }
+
+    /** The shopper's net debit is zero. A range that no certificate consumed comes back with the lock's reclaim. */
+    private void checkFailedTap(SpendHistory history) {
+        SpendFields spend = history.spend;
+        if (history.isPayeeCredited() && history.refundOrdered < spend.amount()) {
+            findings.addViolation(
+                    Check.FAILED_TAP_CHARGED,
+                    "spend %s was not accepted, but its payee keeps %d",
+                    spend.id(),
+                    spend.amount() - history.refundOrdered);
+        }
+        if (!history.hasFailedHonestTap) {
+            return;
+        }
+        findings.addCount("failed_honest_taps", 1);
+        if (!history.hasConsumedInputs()) {
+            findings.addCount("failed_honest_taps_stranded", 1);
+        } else if (history.reversalHeight >= 0) {
+            // A refund is paid one batch after its reversal. The batch that holds the reversal counts as the first.
+            long returnHeight = history.isVoided ? history.settlementHeight : history.reversalHeight + 1;
+            findings.addCount("max_failed_tap_return_batches", returnHeight - history.reversalHeight + 1);
+        }
+    }
+
+    private void checkLock(Bytes32 lockId, LockHistory history) {
+        LockFields lock = history.lock;
+        if (lock == null) {
+            if (history.reclaimHeight >= 0
+                    || (history.isExpected && context.ledger().hasAllPartitions())) {
+                findings.addViolation(
+                        Check.CREDIT_MISMATCH, "lock %s was paid to or reclaimed, but never created", lockId);
+            }
+            return;
+        }
+        long unspentAmount = lock.amount();
+        for (LockHistory.Use use : history.uses) {
+            unspentAmount -= use.spend().hasConsumedInputs() ? use.end() - use.start() : 0;
+        }
+        boolean isDue = history.reclaimDueHeight >= 0
+                && history.reclaimDueHeight <= context.ledger().getLastHeight();
+        if (isDue
+                && unspentAmount > 0
+                && (history.reclaimHeight < 0 || history.reclaimHeight > history.reclaimDueHeight)) {
+            findings.addViolation(
+                    Check.RECLAIM_LATE, "lock %s was not reclaimed by batch %d", lockId, history.reclaimDueHeight);
+        }
+        if (history.reclaimHeight < 0) {
+            return;
+        }
+        if (bucket.recordedOwners.contains(lock.terms().owner())) {
+            findings.addCount("reclaims", 1);
+        }
+        if (context.facts().getLedgerTimeMs(history.reclaimHeight)
+                < lock.terms().fallbackTimeMs()) {
+            findings.addViolation(
+                    Check.RECLAIM_EARLY,
+                    "lock %s was reclaimed in batch %d, before its fallback time",
+                    lockId,
+                    history.reclaimHeight);
+        }
+        if (history.reclaimedAmount != unspentAmount) {
+            findings.addViolation(
+                    Check.RECLAIM_AMOUNT,
+                    "the reclaim of lock %s returned %d, but %d was unspent",
+                    lockId,
+                    history.reclaimedAmount,
+                    unspentAmount);
+        }
+    }
+}

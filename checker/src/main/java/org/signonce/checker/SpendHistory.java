@@ -1,0 +1,75 @@
+package org.signonce.checker;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.signonce.checker.CommitteeTable.Committee;
+import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
+import org.signonce.checker.wire.SpendFields;
+
+/** Everything that clients and the ledger recorded about one spend. A height of -1 means that there is no record. */
+final class SpendHistory {
+    final SpendFields spend;
+    final Committee committee;
+
+    int acceptedTapCount;
+    /** A terminal ended a tap without accepting it, and is known to have reversed it or to be obliged to. */
+    boolean hasFailedHonestTap;
+
+    boolean hasReversalReceipt;
+    boolean isRefundRequested;
+    boolean isRefundAcknowledged;
+    long receiptHeight = -1;
+    boolean isReceiptRefusal;
+
+    /** The members that are known to have signed, from any source. */
+    long voterMask;
+    /** By member index, when its vote first reached an honest party; null until one is recorded. */
+    private long @Nullable [] shownTimesMs;
+
+    @Nullable
+    SpendOutcome outcome;
+
+    long settlementHeight = -1;
+    long settlementOrder;
+    long reversalHeight = -1;
+    boolean isVoided;
+    /** The refunds that the owner's partition ordered, by reversal or at the merchant's request. */
+    long refundOrdered;
+
+    SpendHistory(SpendFields spend, Committee committee) {
+        this.spend = spend;
+        this.committee = committee;
+    }
+
+    void addShownVotes(long shownMask, long timeMs) {
+        voterMask |= shownMask;
+        if (shownMask == 0) {
+            return;
+        }
+        if (shownTimesMs == null) {
+            shownTimesMs = new long[committee.operators().size()];
+            Arrays.fill(shownTimesMs, EvidenceIndex.NEVER);
+        }
+        for (int member = 0; member < shownTimesMs.length; member++) {
+            if ((shownMask >>> member & 1) == 1) {
+                shownTimesMs[member] = Math.min(shownTimesMs[member], timeMs);
+            }
+        }
+    }
+
+    long getShownTimeMs(int memberIndex) {
+        return shownTimesMs == null ? EvidenceIndex.NEVER : shownTimesMs[memberIndex];
+    }
+
+    boolean hasQuorum() {
+        return acceptedTapCount > 0 || outcome != null || committee.isQuorum(voterMask);
+    }
+
+    boolean hasConsumedInputs() {
+        return outcome != null && outcome.consumesInputs();
+    }
+
+    boolean isPayeeCredited() {
+        return outcome == SpendOutcome.SETTLED || outcome == SpendOutcome.SETTLED_TO_ACCOUNT;
+    }
+}

@@ -1,0 +1,119 @@
+package org.signonce.checker.wire;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One entry of an exported batch, as docs/protocol/ledger.md defines it. */
+public sealed interface LedgerEntry {
+    int SPEND_TAG = 1;
+    int FIRST_CREDIT_TAG = 32;
+
+    /** The outcomes of a spend entry, in the order of their IDs from 2. */
+    enum SpendOutcome {
+        SETTLED,
+        SETTLED_TO_ACCOUNT,
+        RETURNED,
+        CLAIMED,
+        CLAIM_VOIDED;
+
+        private static final List<SpendOutcome> VALUES = List.of(values());
+
+        public boolean consumesInputs() {
+            return this != CLAIMED && this != CLAIM_VOIDED;
+        }
+    }
+
+    record Settlement(SpendOutcome outcome, long voterMask, SpendFields spend) implements LedgerEntry {}
+
+    record Issue(Bytes32 operationId, Bytes32 account, long amount) implements LedgerEntry {}
+
+    record Transfer(Bytes32 operationId, Bytes32 payer, Bytes32 payee, long amount) implements LedgerEntry {}
+
+    record Funding(Bytes32 operationId, Bytes32 payer, long amount, int lockCount) implements LedgerEntry {}
+
+    record BondPosting(Bytes32 operationId, Bytes32 payer, Bytes32 operator, long amount) implements LedgerEntry {}
+
+    record Reversal(boolean isVoided, long refundAmount, SpendFields spend) implements LedgerEntry {}
+
+    record Refund(Bytes32 operationId, long amount, SpendFields spend) implements LedgerEntry {}
+
+    record RefundPayment(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount) implements LedgerEntry {}
+
+    record Reclaim(Bytes32 lockId, Bytes32 owner, long amount) implements LedgerEntry {}
+
+    record ClaimPayment(Bytes32 spendId, Bytes32 operator, Bytes32 payee, long amount) implements LedgerEntry {}
+
+    record BondRelease(Bytes32 operationId, Bytes32 operator, long amount) implements LedgerEntry {}
+
+    record AccountCredit(Bytes32 account, long amount) implements LedgerEntry {}
+
+    record LockCredit(LockFields lock) implements LedgerEntry {}
+
+    record BondCredit(Bytes32 operator, long amount) implements LedgerEntry {}
+
+    record RefundRequest(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount) implements LedgerEntry {}
+
+    record Claim(Bytes32 spendId, Bytes32 payee, long amount) implements LedgerEntry {}
+
+    record ClaimCancellation(Bytes32 spendId) implements LedgerEntry {}
+
+    record Conviction(SpendFields firstSpend, SpendFields secondSpend) implements LedgerEntry {}
+
+    record CommitteeRegistration(int committeeId, List<Bytes32> operators, int threshold) implements LedgerEntry {}
+
+    /** A registration that no check depends on. */
+    record OtherRegistration() implements LedgerEntry {}
+
+    /** Decodes an entry without its length prefix. */
+    static LedgerEntry read(ByteBuffer in, DomainHasher hasher) {
+        int tag = in.get();
+        return switch (tag) {
+            case SPEND_TAG ->
+                new Settlement(SpendOutcome.VALUES.get(in.get() - 2), readAmount(in), SpendFields.read(in, hasher));
+            case 2 -> new Issue(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
+            case 3 -> new Transfer(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 4 -> new Funding(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in), Wire.readIntVarint(in));
+            case 5 -> new BondPosting(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 6 -> new Reversal(in.get() == 7, readAmount(in), SpendFields.read(in, hasher));
+            case 7 -> new Refund(Bytes32.readHash(in), readAmount(in), SpendFields.read(in, hasher));
+            case 8 -> new RefundPayment(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 9 -> new Reclaim(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
+            case 10 -> new ClaimPayment(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 11 -> new BondRelease(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
+            case 32 -> new AccountCredit(Bytes32.readKey(in), readAmount(in));
+            case 33 -> new LockCredit(LockFields.read(in, hasher));
+            case 34 -> new BondCredit(Bytes32.readKey(in), readAmount(in));
+            case 35 ->
+                new RefundRequest(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 36 -> new Claim(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
+            case 37 -> new ClaimCancellation(Bytes32.readHash(in));
+            case 38 -> readConviction(in, hasher);
+            case 39 -> readRegistration(in);
+            default -> throw new IllegalArgumentException("unknown ledger entry tag " + tag);
+        };
+    }
+
+    private static long readAmount(ByteBuffer in) {
+        return Wire.readVarint(in);
+    }
+
+    private static LedgerEntry readConviction(ByteBuffer in, DomainHasher hasher) {
+        Wire.expectByte(in, "evidence version", 1);
+        return new Conviction(SpendFields.read(in, hasher), SpendFields.read(in, hasher));
+    }
+
+    private static LedgerEntry readRegistration(ByteBuffer in) {
+        Bytes32.readKey(in); // The signer.
+        int registerCommitteeTag = 11;
+        if (in.get() != registerCommitteeTag) {
+            return new OtherRegistration();
+        }
+        int committeeId = Wire.readIntVarint(in);
+        List<Bytes32> operators = new ArrayList<>();
+        for (int remaining = Wire.readIntVarint(in); remaining > 0; remaining--) {
+            operators.add(Bytes32.readKey(in));
+        }
+        return new CommitteeRegistration(committeeId, operators, Wire.readIntVarint(in));
+    }
+}

@@ -1,0 +1,375 @@
+package org.signonce.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.signonce.checker.TestHistory.CLAIMED;
+import static org.signonce.checker.TestHistory.FALLBACK_HEIGHT;
+import static org.signonce.checker.TestHistory.FIRST_QUORUM;
+import static org.signonce.checker.TestHistory.LOCK_AMOUNT;
+import static org.signonce.checker.TestHistory.RETURNED;
+import static org.signonce.checker.TestHistory.SECOND_QUORUM;
+import static org.signonce.checker.TestHistory.SETTLED;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.signonce.checker.TestHistory.TestLock;
+import org.signonce.checker.TestHistory.TestSpend;
+import org.signonce.checker.history.SenderKind;
+import org.signonce.checker.history.TapOutcome;
+import org.signonce.checker.wire.BatchFields.Totals;
+
+/** Each test adds one flaw to a correct history, and expects exactly the violations that describe it. */
+class HistoryCheckerTest {
+    @TempDir
+    Path directory;
+
+    private TestHistory history;
+    private TestLock lock;
+    /** Coins [0, 100), accepted and settled in batch 2 with {@code FIRST_QUORUM}. */
+    private TestSpend paid;
+    /** Coins [99, 149), which overlap {@code paid} by one coin. Not recorded. */
+    private TestSpend conflicting;
+    /** Coins [100, 150), which adjoin {@code paid}. Not recorded. */
+    private TestSpend next;
+
+    @BeforeEach
+    void buildCorrectHistory() throws Exception {
+        history = new TestHistory(directory);
+        lock = history.fundLock();
+        history.sealUntilOpen(2);
+        paid = history.createSpend(lock, 0, 100);
+        conflicting = history.createSpend(lock, 99, 50);
+        next = history.createSpend(lock, 100, 50);
+        history.recordTap(paid, TapOutcome.ACCEPTED);
+        history.settleSpend(paid, SETTLED, FIRST_QUORUM);
+    }
+
+    private CheckReport expectViolations(Check... expected) throws Exception {
+        CheckReport report = history.check();
+        assertThat(report.violations().stream().map(Violation::code).distinct())
+                .as("%s", report.violations())
+                .containsExactlyInAnyOrderElementsOf(
+                        Arrays.stream(expected).map(Check::getCode).toList());
+        return report;
+    }
+
+    private byte[] getOperatorKey(int index) {
+        return history.operators.get(index).encode();
+    }
+
+    @Test
+    void acceptsPaymentsReversalsAndAReclaimInAnyNumberOfPasses() throws Exception {
+        history.recordTap(next, TapOutcome.TIMED_OUT);
+        history.settleSpend(next, SETTLED, FIRST_QUORUM);
+        history.reverseSettledSpend(next);
+        TestSpend voided = history.createSpend(lock, 150, 10);
+        history.recordTap(voided, TapOutcome.ABORTED);
+        history.ledger.addEntry(6, 7, 0, voided.bytes());
+        history.sealUntilOpen(3);
+        history.payRefund(next);
+        history.settleSpend(voided, RETURNED, SECOND_QUORUM);
+        history.writer.recordReclaimReceipt(lock.owner().encode(), lock.id().toByteArray(), FALLBACK_HEIGHT);
+        history.sealUntilOpen(FALLBACK_HEIGHT);
+        history.reclaimLock(lock, LOCK_AMOUNT - 160);
+
+        CheckReport report = expectViolations();
+
+        assertThat(report.unsettled()).isZero();
+        assertThat(report.reversals()).isEqualTo(2);
+        assertThat(report.reclaims()).isEqualTo(1);
+        assertThat(report.counts()).containsEntry("taps", 3L).containsEntry("max_failed_tap_return_batches", 2L);
+        assertThat(HistoryChecker.check(directory, 500)).isEqualTo(report);
+    }
+
+    @Nested
+    class SignOnce {
+        @Test
+        void reportsAVoteForAnOverlapOfOneCoin() throws Exception {
+            history.writer.recordVote(conflicting.bytes(), getOperatorKey(1), 0);
+            expectViolations(Check.DOUBLE_SIGNATURE);
+        }
+
+        @Test
+        void allowsAdjacentRangesAndVotesOfOtherOperators() throws Exception {
+            history.writer.recordVote(next.bytes(), getOperatorKey(1), 0);
+            history.writer.recordVote(conflicting.bytes(), getOperatorKey(4), 0);
+            history.writer.recordProbe(conflicting.bytes(), getOperatorKey(0), false, 0);
+            expectViolations();
+        }
+
+        @Test
+        void reportsASignedProbe() throws Exception {
+            history.writer.recordProbe(conflicting.bytes(), getOperatorKey(0), true, 0);
+            expectViolations(Check.PROBE_SIGNED, Check.DOUBLE_SIGNATURE);
+        }
+    }
+
+    @Nested
+    class Equivocation {
+        private void showSecondCertificate() {
+            history.writer.recordEquivocator(getOperatorKey(2));
+            history.writer.recordCertificate(paid.bytes(), FIRST_QUORUM, 1_000);
+            history.writer.recordCertificate(conflicting.bytes(), SECOND_QUORUM, 10_000);
+            history.settleSpend(conflicting, CLAIMED, SECOND_QUORUM);
+        }
+
+        @Test
+        void allowsASecondCertificateWithTimelyEvidence() throws Exception {
+            showSecondCertificate();
+            history.writer.recordEvidence(conflicting.bytes(), paid.bytes(), getOperatorKey(2), true, 15_000);
+            CheckReport report = expectViolations();
+            assertThat(report.doubleCertificates()).isEqualTo(1);
+            assertThat(report.maxEvidenceDelayMs()).isEqualTo(5_000);
+            assertThat(report.claimedValue()).isEqualTo(50);
+            assertThat(report.unpaidValue()).isEqualTo(50);
+        }
+
+        @Test
+        void reportsLateEvidence() throws Exception {
+            showSecondCertificate();
+            history.writer.recordEvidence(paid.bytes(), conflicting.bytes(), getOperatorKey(2), true, 15_001);
+            expectViolations(Check.EVIDENCE_LATE);
+        }
+
+        @Test
+        void reportsMissingEvidence() throws Exception {
+            showSecondCertificate();
+            expectViolations(Check.EVIDENCE_MISSING);
+        }
+
+        @Test
+        void reportsASecondCertificateWithoutEquivocators() throws Exception {
+            history.settleSpend(conflicting, CLAIMED, SECOND_QUORUM);
+            expectViolations(Check.DOUBLE_CERTIFICATE, Check.DOUBLE_SIGNATURE);
+        }
+
+        @Test
+        void reportsEvidenceOfSpendsThatDoNotConflict() throws Exception {
+            history.writer.recordEvidence(paid.bytes(), next.bytes(), getOperatorKey(0), true, 0);
+            expectViolations(Check.EVIDENCE_FALSE);
+        }
+
+        @Test
+        void reportsTwoPaymentsFromOneRange() throws Exception {
+            history.writer.recordEquivocator(getOperatorKey(2));
+            history.settleSpend(conflicting, SETTLED, SECOND_QUORUM);
+            expectViolations(Check.RANGE_PAID_TWICE);
+        }
+    }
+
+    @Nested
+    class TimelySettlement {
+        @Test
+        void reportsAnAcceptedSpendThatIsInNoBatch() throws Exception {
+            history.recordTap(next, TapOutcome.ACCEPTED);
+            assertThat(expectViolations(Check.TIMELY_SPEND_UNSETTLED).unsettled())
+                    .isEqualTo(1);
+        }
+
+        @Test
+        void reportsATimelyCertificateThatAReclaimDisplaced() throws Exception {
+            submitRefusedCertificateThenReclaim(FALLBACK_HEIGHT - 2);
+            expectViolations(Check.TIMELY_SPEND_DISPLACED);
+        }
+
+        @Test
+        void allowsAReclaimToDisplaceACertificateInsideTheMargin() throws Exception {
+            submitRefusedCertificateThenReclaim(FALLBACK_HEIGHT - 1);
+            expectViolations();
+        }
+
+        private void submitRefusedCertificateThenReclaim(long receiptHeight) throws Exception {
+            history.writer.recordCertificate(next.bytes(), FIRST_QUORUM, 0);
+            history.writer.recordSpendReceipt(next.bytes(), receiptHeight, true);
+            history.sealUntilOpen(FALLBACK_HEIGHT);
+            history.reclaimLock(lock, LOCK_AMOUNT - 100);
+        }
+
+        @Test
+        void reportsAReceiptWithoutAnEntry() throws Exception {
+            history.writer.recordSpendReceipt(next.bytes(), 2, false);
+            expectViolations(Check.RECEIPT_LOST);
+        }
+
+        @Test
+        void reportsAReclaimBeforeTheFallbackTime() throws Exception {
+            history.sealUntilOpen(FALLBACK_HEIGHT - 1);
+            history.reclaimLock(lock, LOCK_AMOUNT - 100);
+            expectViolations(Check.RECLAIM_EARLY);
+        }
+    }
+
+    @Nested
+    class NeverHalfAccepted {
+        @Test
+        void reportsAFailedTapWhosePayeeKeepsTheMoney() throws Exception {
+            history.recordTap(next, TapOutcome.TIMED_OUT);
+            history.settleSpend(next, SETTLED, FIRST_QUORUM);
+            expectViolations(Check.FAILED_TAP_CHARGED);
+        }
+
+        @Test
+        void reportsARefundThatIsNeverPaid() throws Exception {
+            history.recordTap(next, TapOutcome.TIMED_OUT);
+            history.settleSpend(next, SETTLED, FIRST_QUORUM);
+            history.reverseSettledSpend(next);
+            history.sealUntilOpen(3);
+            expectViolations(Check.REFUND_MISMATCH);
+        }
+
+        @Test
+        void reportsTheReversalOfAnAcceptedTap() throws Exception {
+            history.reverseSettledSpend(paid);
+            expectViolations(Check.ACCEPTED_TAP_NOT_PAID);
+        }
+
+        @Test
+        void allowsAMerchantRefund() throws Exception {
+            history.writer.recordRefund(paid.bytes(), true);
+            history.reverseSettledSpend(paid);
+            expectViolations();
+        }
+
+        @Test
+        void reportsALostReversal() throws Exception {
+            history.writer.recordReversalReceipt(next.bytes(), 0);
+            expectViolations(Check.REVERSAL_LOST);
+        }
+
+        @Test
+        void reportsAnAcceptanceAtTheWrongPriceWithTooFewVotes() throws Exception {
+            history.writer.recordTap(next.bytes(), 51, SenderKind.HONEST, TapOutcome.ACCEPTED, 0b11, 0);
+            history.settleSpend(next, SETTLED, FIRST_QUORUM);
+            expectViolations(Check.INVALID_PAYMENT_ACCEPTED, Check.ACCEPTED_WITHOUT_QUORUM);
+        }
+
+        @Test
+        void reportsALateReclaimOfTheWrongAmount() throws Exception {
+            history.writer.recordReclaimReceipt(lock.owner().encode(), lock.id().toByteArray(), FALLBACK_HEIGHT);
+            history.sealUntilOpen(FALLBACK_HEIGHT + 1);
+            history.reclaimLock(lock, LOCK_AMOUNT - 101);
+            expectViolations(Check.RECLAIM_LATE, Check.RECLAIM_AMOUNT);
+        }
+    }
+
+    @Nested
+    class ExactlyOnce {
+        @Test
+        void reportsAReplayedCertificate() throws Exception {
+            history.recordTap(paid, TapOutcome.ACCEPTED);
+            expectViolations(Check.ACCEPTED_TWICE);
+        }
+
+        @Test
+        void reportsASecondSettlement() throws Exception {
+            history.settleSpend(paid, SETTLED, FIRST_QUORUM);
+            expectViolations(Check.SETTLED_TWICE);
+        }
+
+        @Test
+        void reportsASettlementBeyondTheEndOfTheLock() throws Exception {
+            history.settleSpend(history.createSpend(lock, LOCK_AMOUNT - 1, 2), SETTLED, FIRST_QUORUM);
+            expectViolations(Check.SETTLED_INVALID_SPEND);
+        }
+
+        @Test
+        void reportsAClaimWithoutAConflict() throws Exception {
+            history.settleSpend(next, CLAIMED, FIRST_QUORUM);
+            expectViolations(Check.CLAIM_MISMATCH);
+        }
+    }
+
+    @Nested
+    class Conservation {
+        @Test
+        void reportsACreditToTheWrongAccount() throws Exception {
+            history.ledger.addEntry(1, SETTLED, FIRST_QUORUM, next.bytes());
+            history.ledger.addEntry(32, history.createKey(), next.amount());
+            expectViolations(Check.CREDIT_MISMATCH);
+        }
+
+        @Test
+        void reportsACreditWithoutADebit() throws Exception {
+            history.ledger.addEntry(32, history.merchant, 1);
+            expectViolations(Check.VALUE_NOT_CONSERVED, Check.CREDIT_MISMATCH);
+        }
+
+        @Test
+        void reportsTotalsThatTheEntriesDoNotGive() throws Exception {
+            history.ledger.totalsCorruption =
+                    totals -> new Totals(totals.issued(), totals.accounts() + 1, totals.locks() - 1, 0, 0);
+            expectViolations(Check.TOTALS_MISMATCH);
+        }
+
+        @Test
+        void reportsAnOverdraft() throws Exception {
+            history.ledger.addEntry(3, history.createHash(), lock.owner(), history.merchant, 1);
+            history.ledger.addEntry(32, history.merchant, 1);
+            expectViolations(Check.NEGATIVE_BALANCE);
+        }
+
+        @Test
+        void reportsCreditsThatDoNotBalanceAcrossWorkers() {
+            CheckReport sender = createWorkerReport(0, List.of(5L, 7L));
+            assertThat(CheckReport.merge(List.of(sender, createWorkerReport(1, List.of(-5L, -7L))))
+                            .violations())
+                    .isEmpty();
+            assertThat(CheckReport.merge(List.of(sender, createWorkerReport(1, List.of(-5L, 0L))))
+                            .violations())
+                    .extracting(Violation::code)
+                    .containsExactly(Check.CREDIT_MISMATCH.getCode());
+        }
+
+        private static CheckReport createWorkerReport(int partition, List<Long> creditImbalances) {
+            return new Findings().createReport(Map.of(partition, creditImbalances), 0, 0);
+        }
+    }
+
+    @Nested
+    class HashChain {
+        @Test
+        void reportsAHeaderThatDoesNotFollowItsPredecessor() throws Exception {
+            history.ledger.previousHash = history.createHash();
+            expectViolations(Check.BROKEN_CHAIN);
+        }
+
+        @Test
+        void reportsAnInvalidLedgerSignature() throws Exception {
+            byte[] genesis = history.ledger.headers.getFirst();
+            genesis[genesis.length - 10] ^= 1;
+            expectViolations(Check.BROKEN_CHAIN);
+        }
+
+        @Test
+        void reportsAnEntryThatChangedAfterTheSeal() throws Exception {
+            history.ledger.pages.get(1)[5] ^= 1;
+            expectViolations(Check.CONTENT_MISMATCH);
+        }
+    }
+
+    @Test
+    void rejectsATruncatedOrDamagedFile() throws Exception {
+        history.check();
+        Path file = directory.resolve("test.history");
+        byte[] bytes = Files.readAllBytes(file);
+
+        Files.write(file, Arrays.copyOf(bytes, bytes.length - 8));
+        assertThatThrownBy(() -> HistoryChecker.check(directory))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("truncated");
+
+        bytes[40] ^= 1;
+        Files.write(file, bytes);
+        assertThatThrownBy(() -> HistoryChecker.check(directory))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("checksum");
+    }
+}

@@ -1,0 +1,130 @@
+package org.signonce.checker;
+
+import static org.signonce.checker.TestEncoder.encodeFields;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.signonce.checker.TestEncoder.Key;
+import org.signonce.checker.history.HistoryWriter;
+import org.signonce.checker.history.NetworkFacts;
+import org.signonce.checker.history.SenderKind;
+import org.signonce.checker.history.TapOutcome;
+import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.DomainHasher;
+import org.signonce.checker.wire.LockFields;
+import org.signonce.checker.wire.SpendFields;
+
+/** Builds the history of a 3-of-5 network with one merchant, step by step. */
+final class TestHistory {
+    static final long LOCK_AMOUNT = 1_000;
+    static final long FALLBACK_HEIGHT = 6;
+    static final long FIRST_QUORUM = 0b00111;
+    static final long SECOND_QUORUM = 0b11100;
+    static final int SETTLED = 2;
+    static final int RETURNED = 4;
+    static final int CLAIMED = 5;
+
+    record TestLock(Key owner, Bytes32 id) {}
+
+    record TestSpend(Key owner, Bytes32 id, long amount, byte[] bytes) {}
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final DomainHasher hasher = new DomainHasher(TestLedger.NETWORK_ID);
+    private final Path directory;
+
+    final TestLedger ledger = new TestLedger();
+    final HistoryWriter writer;
+    final Key merchant = createKey();
+    final List<Key> operators = Stream.generate(this::createKey).limit(5).toList();
+
+    TestHistory(Path directory) throws IOException, GeneralSecurityException {
+        this.directory = directory;
+        this.writer = new HistoryWriter(directory, "test");
+        List<String> operatorKeys =
+                operators.stream().map(key -> key.point().toString()).toList();
+        new NetworkFacts(
+                        TestLedger.NETWORK_ID.toString(),
+                        ledger.getKeyHex(),
+                        0,
+                        TestLedger.INTERVAL_MS,
+                        1,
+                        2 * TestLedger.INTERVAL_MS,
+                        1,
+                        List.of(new NetworkFacts.CommitteeFacts(0, 3, operatorKeys)))
+                .writeTo(directory);
+    }
+
+    Bytes32 createHash() {
+        return new Bytes32(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+    }
+
+    Key createKey() {
+        return new Key(createHash());
+    }
+
+    TestLock fundLock() {
+        Key owner = createKey();
+        Bytes32 operationId = createHash();
+        ledger.addEntry(2, createHash(), owner, LOCK_AMOUNT);
+        ledger.addEntry(4, operationId, owner, LOCK_AMOUNT, 1);
+        Bytes32 fundingId = hasher.computeHash("ledger/funding", ByteBuffer.wrap(encodeFields(operationId, 0)));
+        byte[] lock = encodeFields(1, owner, 0, FALLBACK_HEIGHT * TestLedger.INTERVAL_MS, LOCK_AMOUNT, fundingId);
+        ledger.addEntry(33, lock);
+        return new TestLock(
+                owner, LockFields.read(ByteBuffer.wrap(lock), hasher).id());
+    }
+
+    TestSpend createSpend(TestLock lock, long offset, long amount) {
+        byte[] paymentId = encodeFields(7, TestEncoder.encodeLong(random.nextLong()), new byte[8]);
+        byte[] bytes = encodeFields(1, lock.owner(), 0, 1, lock.id(), offset, amount, 1, merchant, paymentId);
+        return new TestSpend(
+                lock.owner(), SpendFields.read(ByteBuffer.wrap(bytes), hasher).id(), amount, bytes);
+    }
+
+    void recordTap(TestSpend spend, TapOutcome outcome) {
+        writer.recordTap(spend.bytes(), spend.amount(), SenderKind.HONEST, outcome, 0, 0);
+    }
+
+    void settleSpend(TestSpend spend, int outcome, long voterMask) {
+        ledger.addEntry(1, outcome, voterMask, spend.bytes());
+        if (outcome == CLAIMED) {
+            ledger.addEntry(36, spend.id(), merchant, spend.amount(), 1, operators.get(2));
+        } else {
+            ledger.addEntry(32, outcome == RETURNED ? spend.owner() : merchant, spend.amount());
+        }
+    }
+
+    void reverseSettledSpend(TestSpend spend) {
+        ledger.addEntry(6, 8, spend.amount(), spend.bytes());
+        ledger.addEntry(35, spend.id(), merchant, spend.owner(), spend.amount());
+    }
+
+    void payRefund(TestSpend spend) {
+        ledger.addEntry(8, spend.id(), merchant, spend.owner(), spend.amount());
+        ledger.addEntry(32, spend.owner(), spend.amount());
+    }
+
+    void reclaimLock(TestLock lock, long amount) {
+        ledger.addEntry(9, lock.id(), lock.owner(), amount);
+        ledger.addEntry(32, lock.owner(), amount);
+    }
+
+    void sealUntilOpen(long height) throws GeneralSecurityException {
+        while (ledger.getOpenHeight() < height) {
+            ledger.sealBatch();
+        }
+    }
+
+    /** Seals the open batch, completes the history and checks it. */
+    CheckReport check() throws IOException, GeneralSecurityException {
+        ledger.sealBatch();
+        ledger.export(writer);
+        writer.close();
+        return HistoryChecker.check(directory);
+    }
+}
