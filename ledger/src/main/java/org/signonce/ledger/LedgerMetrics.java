@@ -1,0 +1,78 @@
+package org.signonce.ledger;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.signonce.ledger.service.Partition;
+import org.signonce.ledger.service.SubmissionQueue;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.runtime.metrics.Metrics;
+
+/** The gauges and the status report of a primary. */
+final class LedgerMetrics {
+    private record Gauge(String name, String help, ToLongFunction<Partition> reader) {}
+
+    private static final List<Gauge> GAUGES = List.of(
+            new Gauge("sealed_height", "The newest sealed batch", fromStatus(PartitionStatus::getSealedHeight)),
+            new Gauge("confirmed_height", "The newest confirmed batch", fromStatus(PartitionStatus::confirmedHeight)),
+            new Gauge(
+                    "time_millis",
+                    "The ledger time of the newest sealed batch",
+                    fromStatus(status -> status.sealedHeader().header().timeMillis())),
+            new Gauge(
+                    "certificates",
+                    "Certificates that took effect since genesis",
+                    fromStatus(PartitionStatus::certificateCount)),
+            new Gauge(
+                    "live_locks",
+                    "Locks that are neither fully spent nor reclaimed",
+                    fromStatus(PartitionStatus::liveLockCount)),
+            new Gauge(
+                    "queued_reclaims",
+                    "Reclaims that wait for a fallback time",
+                    fromStatus(PartitionStatus::queuedReclaimCount)),
+            new Gauge(
+                    "evidence",
+                    "Pieces of evidence in the feed",
+                    partition -> partition.getView().getEvidenceFeed().getSize()),
+            new Gauge(
+                    "log_bytes",
+                    "The size of the log",
+                    partition -> partition.getLog().getTail().endPosition()),
+            new Gauge("history_bytes", "The size of the history file", Partition::getHistoryBytes),
+            new Gauge(
+                    "uncommitted_bytes",
+                    "Log bytes that are not yet durable on both nodes",
+                    partition -> partition.getLog().getUncommittedBytes()),
+            new Gauge(
+                    "mirror_reachable",
+                    "0 after a failed call to the mirror, otherwise 1",
+                    partition -> partition.getLog().isMirrorReachable() ? 1 : 0));
+
+    private LedgerMetrics() {}
+
+    static void registerGauges(Metrics metrics, Partition partition, SubmissionQueue submissions) {
+        for (Gauge gauge : GAUGES) {
+            metrics.registerGauge(
+                    "signonce_ledger_" + gauge.name(),
+                    gauge.help(),
+                    () -> gauge.reader().applyAsLong(partition));
+        }
+        metrics.registerGauge(
+                "signonce_ledger_backlog_bytes", "Submissions that wait for a receipt", submissions::getBacklogBytes);
+    }
+
+    static Map<String, Object> describe(Partition partition) {
+        Map<String, Object> values = new LinkedHashMap<>();
+        GAUGES.forEach(gauge -> values.put(gauge.name(), gauge.reader().applyAsLong(partition)));
+        return values;
+    }
+
+    /** A node that has not yet applied the genesis command has no status. */
+    private static ToLongFunction<Partition> fromStatus(ToLongFunction<PartitionStatus> reader) {
+        return partition -> partition.getView().getArchive().getSealedHeight() < 0
+                ? 0
+                : reader.applyAsLong(partition.getView().getStatus(0));
+    }
+}

@@ -1,0 +1,152 @@
+package org.signonce.ledger;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.log.LogMirror;
+import org.signonce.ledger.log.MirroredLog;
+import org.signonce.ledger.service.BatchCoordinator;
+import org.signonce.ledger.service.BatchParticipant;
+import org.signonce.ledger.service.Partition;
+import org.signonce.ledger.service.QueryService;
+import org.signonce.ledger.service.SubmissionQueue;
+import org.signonce.ledger.service.SubmissionService;
+import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.PartitionState;
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.Node;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.Storage;
+
+/** The primary or the mirror of one ledger partition, whichever the network directory lists {@code self} as. */
+public final class LedgerNode implements Node {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Environment environment;
+    private final LedgerConfig config;
+    private final LedgerRouting routing;
+    private final SigningKey ledgerKey;
+    private final int partitionIndex;
+    private final boolean isPrimary;
+    private @Nullable Partition partition;
+    private @Nullable LogMirror mirror;
+    private boolean isStopped;
+
+    public LedgerNode(
+            Environment environment,
+            LedgerConfig config,
+            NetworkDirectory directory,
+            SigningKey ledgerKey,
+            Endpoint self) {
+        if (!ledgerKey.getPublicKey().equals(directory.parameters().ledgerKey())) {
+            throw new IllegalArgumentException("ledgerKey must be the network's ledger key %s, got %s"
+                    .formatted(directory.parameters().ledgerKey(), ledgerKey.getPublicKey()));
+        }
+        this.environment = environment;
+        this.config = config;
+        this.routing = new LedgerRouting(directory);
+        this.ledgerKey = ledgerKey;
+        partitionIndex = findPartition(directory, self);
+        isPrimary = routing.getPrimary(partitionIndex).equals(self);
+    }
+
+    /** Creates the log of a node of a new network. */
+    public static void initialize(Storage storage, NetworkDirectory directory, Endpoint self, Runnable onDurable) {
+        MirroredLog.create(
+                storage,
+                List.of(Command.Genesis.of(directory, findPartition(directory, self))
+                        .encode()),
+                onDurable);
+    }
+
+    /** Creates the empty log of a node that lost its disk. It copies the other node's log before it serves. */
+    public static void initializeReplacement(Storage storage, Runnable onDurable) {
+        MirroredLog.create(storage, List.of(), onDurable);
+    }
+
+    private static int findPartition(NetworkDirectory directory, Endpoint self) {
+        List<NetworkDirectory.LedgerPartition> partitions = directory.ledgerPartitions();
+        Arguments.requireInRange("ledger partition count", partitions.size(), 1, SealedBatch.MAX_PARTITIONS);
+        return IntStream.range(0, partitions.size())
+                .filter(index -> self.equals(partitions.get(index).primary())
+                        || self.equals(partitions.get(index).mirror()))
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the network directory lists no ledger node at " + self));
+    }
+
+    @Override
+    public void start() {
+        if (!isPrimary) {
+            mirror = new LogMirror(environment, partitionIndex);
+            return;
+        }
+        long hashSeed = environment.getRandom().nextLong();
+        Partition started = new Partition(
+                environment,
+                new PartitionState.Setup(routing, partitionIndex, ledgerKey, config.indexBucketCount(), hashSeed),
+                config.snapshotIntervalBytes());
+        partition = started;
+        SubmissionQueue submissions = new SubmissionQueue(environment, config.maxBacklogBytes());
+        new SubmissionService(environment, started, submissions).register();
+        new QueryService(environment, started, submissions).register();
+        long claimWindowMillis =
+                config.resolveClaimWindowMillis(routing.directory().parameters());
+        new BatchParticipant(environment, started, submissions, claimWindowMillis).register();
+        LedgerMetrics.registerGauges(environment.getMetrics(), started, submissions);
+        started.recover(() -> {
+            if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {
+                new BatchCoordinator(environment, started).start();
+            }
+        });
+    }
+
+    @Override
+    public boolean isReady() {
+        return partition != null ? partition.isAvailable() : mirror != null && mirror.hasCaughtUp();
+    }
+
+    @Override
+    public Map<String, Object> getStatus() {
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("partition", partitionIndex);
+        status.put("replica", isPrimary ? "primary" : "mirror");
+        if (mirror != null) {
+            status.put("log_bytes", mirror.getDurablePosition());
+        }
+        if (partition != null) {
+            status.putAll(LedgerMetrics.describe(partition));
+        }
+        return status;
+    }
+
+    /** Stops taking requests and waits, for a bounded time, until those in progress have their answers. */
+    @Override
+    public void stop(Runnable onStopped) {
+        if (partition == null) {
+            onStopped.run();
+            return;
+        }
+        Cancellable timeout = environment.schedule(STOP_TIMEOUT, () -> finishStop(onStopped));
+        partition.stop(() -> {
+            timeout.cancel();
+            finishStop(onStopped);
+        });
+    }
+
+    private void finishStop(Runnable onStopped) {
+        if (!isStopped) {
+            isStopped = true;
+            onStopped.run();
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package org.signonce.ledger.log;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.runtime.storage.RecordLog;
+
+/**
+ * Identifies a log by its last record. Each record starts with the checksum of the one before it, so equal tails imply
+ * equal logs.
+ */
+public record LogTail(long recordPosition, long endPosition, int checksum) {
+    public static final LogTail EMPTY = new LogTail(0, 0, 0);
+
+    public static final Codec<LogTail> CODEC = new Codec<>(
+            (writer, tail) -> writer.writeVarint(tail.recordPosition)
+                    .writeVarint(tail.endPosition)
+                    .writeInt(tail.checksum),
+            reader -> new LogTail(reader.readVarint(), reader.readVarint(), reader.readInt()));
+
+    /** Returns the tail of a log that ends with {@code entry}. */
+    static LogTail of(RecordLog.Entry entry) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(entry.payload());
+        return new LogTail(entry.position(), entry.getNextPosition(), (int) checksum.getValue());
+    }
+
+    /** Returns the record that stores {@code command} after this tail. */
+    byte[] createNextRecord(byte[] command) {
+        return ByteBuffer.allocate(Integer.BYTES + command.length)
+                .putInt(checksum)
+                .put(command)
+                .array();
+    }
+
+    boolean isFollowedBy(byte[] record) {
+        return record.length >= Integer.BYTES && ByteBuffer.wrap(record).getInt() == checksum;
+    }
+
+    static byte[] extractCommand(byte[] record) {
+        return Arrays.copyOfRange(record, Integer.BYTES, record.length);
+    }
+}

@@ -1,0 +1,174 @@
+package org.signonce.ledger.service;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.state.ClosedBatch;
+import org.signonce.ledger.state.Command;
+import org.signonce.protocol.api.ledger.PartitionSummary;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Responder;
+
+/** One partition's part in ending a batch: it closes the batch, pulls its credits from the others, and seals it. */
+public final class BatchParticipant {
+    /** Pulling credits pauses while this much of the log waits for the disks. */
+    private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
+
+    private final Environment environment;
+    private final Partition partition;
+    private final SubmissionQueue submissions;
+    private final long claimWindowMillis;
+
+    /** The newest request of each kind that waits for work in progress; the coordinator has given up on earlier ones. */
+    private @Nullable Responder<List<Integer>> closeResponder;
+
+    private @Nullable Responder<PartitionSummary> finishResponder;
+    private int unfinishedSourceCount;
+
+    public BatchParticipant(
+            Environment environment, Partition partition, SubmissionQueue submissions, long claimWindowMillis) {
+        this.environment = environment;
+        this.partition = partition;
+        this.submissions = submissions;
+        this.claimWindowMillis = claimWindowMillis;
+    }
+
+    public void register() {
+        serve(BatchMethods.CLOSE, this::handleClose);
+        serve(BatchMethods.GET_CREDITS, this::handleGetCredits);
+        serve(BatchMethods.FINISH, this::handleFinish);
+        serve(BatchMethods.SEAL, this::handleSeal);
+    }
+
+    private <Q, R> void serve(Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
+        environment.getNetwork().register(method, (_, request, responder) -> {
+            if (partition.admit(responder)) {
+                handler.accept(request, responder);
+            }
+        });
+    }
+
+    private void handleClose(long height, Responder<List<Integer>> responder) {
+        if (isClosedHeight(height)) {
+            partition.respondWhenCommitted(responder, getClosedBatch().getSentPageCounts());
+        } else if (height != getSealedHeight() + 1) {
+            refuse(responder, height);
+        } else if (closeResponder != null) {
+            closeResponder.fail(ErrorCode.UNAVAILABLE, "superseded by a later request");
+            closeResponder = responder;
+        } else {
+            closeResponder = responder;
+            submissions.add(() -> runReclaimsAndClose(height));
+        }
+    }
+
+    private void runReclaimsAndClose(long height) {
+        if (partition.getState().hasDueReclaims()) {
+            partition.execute(new Command.RunReclaims());
+            environment.execute(() -> runReclaimsAndClose(height));
+            return;
+        }
+        partition.execute(new Command.CloseBatch(height, claimWindowMillis));
+        partition.respondWhenCommitted(
+                Objects.requireNonNull(closeResponder), getClosedBatch().getSentPageCounts());
+        closeResponder = null;
+    }
+
+    private void handleGetCredits(BatchMethods.CreditPageRequest request, Responder<byte[]> responder) {
+        List<Integer> pageCounts =
+                isClosedHeight(request.height()) ? getClosedBatch().getSentPageCounts() : List.of();
+        if (request.target() >= pageCounts.size() || request.pageIndex() >= pageCounts.get(request.target())) {
+            refuse(responder, request.height());
+            return;
+        }
+        // Only a coordinator that saw this batch's close committed asks anyone to pull, so the reply need not wait.
+        responder.respond(getClosedBatch().readSentPage(request.target(), request.pageIndex()));
+    }
+
+    private void handleFinish(BatchMethods.Finish request, Responder<PartitionSummary> responder) {
+        int partitionCount = partition.getSetup().routing().getPartitionCount();
+        if (!isClosedHeight(request.height()) || request.pageCounts().size() != partitionCount) {
+            refuse(responder, request.height());
+            return;
+        }
+        PartitionSummary summary = getClosedBatch().getSummary();
+        if (summary != null) {
+            partition.respondWhenCommitted(responder, summary);
+        } else if (finishResponder != null) {
+            finishResponder.fail(ErrorCode.UNAVAILABLE, "superseded by a later request");
+            finishResponder = responder;
+        } else {
+            finishResponder = responder;
+            unfinishedSourceCount = partitionCount;
+            for (int source = 0; source < partitionCount; source++) {
+                pullCredits(request, source);
+            }
+        }
+    }
+
+    private void pullCredits(BatchMethods.Finish request, int source) {
+        int pageIndex = getClosedBatch().getReceivedPageCount(source);
+        if (pageIndex >= request.pageCounts().get(source)) {
+            if (--unfinishedSourceCount == 0) {
+                finishBatch();
+            }
+            return;
+        }
+        BatchMethods.callUntilSuccess(
+                environment,
+                partition.getSetup().routing().getPrimary(source),
+                BatchMethods.GET_CREDITS,
+                new BatchMethods.CreditPageRequest(
+                        request.height(), partition.getSetup().partition(), pageIndex),
+                entries -> {
+                    partition.execute(new Command.ApplyCredits(source, entries));
+                    if (partition.getLog().getUncommittedBytes() < MAX_UNCOMMITTED_BYTES) {
+                        pullCredits(request, source);
+                    } else {
+                        partition.getLog().awaitCommitted(() -> pullCredits(request, source));
+                    }
+                });
+    }
+
+    private void finishBatch() {
+        partition.execute(new Command.FinishBatch());
+        partition.respondWhenCommitted(
+                Objects.requireNonNull(finishResponder),
+                Objects.requireNonNull(getClosedBatch().getSummary()));
+        finishResponder = null;
+    }
+
+    private void handleSeal(BatchMethods.Seal request, Responder<Empty> responder) {
+        if (request.height() > getSealedHeight()) {
+            if (!isClosedHeight(request.height()) || getClosedBatch().getSummary() == null) {
+                refuse(responder, request.height());
+                return;
+            }
+            partition.execute(new Command.SealBatch(request.summaries()));
+        }
+        partition.respondWhenCommitted(responder, Empty.INSTANCE);
+    }
+
+    private void refuse(Responder<?> responder, long height) {
+        responder.fail(
+                ErrorCode.FAILED_PRECONDITION,
+                "the request for height=%d does not fit closedHeight=%d and sealedHeight=%d"
+                        .formatted(height, partition.getState().getClosedHeight(), getSealedHeight()));
+    }
+
+    private boolean isClosedHeight(long height) {
+        return height > 0 && height == partition.getState().getClosedHeight();
+    }
+
+    private ClosedBatch getClosedBatch() {
+        return partition.getState().getClosedBatch();
+    }
+
+    private long getSealedHeight() {
+        return partition.getView().getArchive().getSealedHeight();
+    }
+}

@@ -1,0 +1,279 @@
+package org.signonce.ledger.service;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.state.BatchArchive;
+import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.PartitionView;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockIdPage;
+import org.signonce.protocol.api.ledger.OwnerLocksPage;
+import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.api.ledger.TimeReply;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Counter;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Responder;
+import org.signonce.runtime.storage.IoQueue;
+
+/** Serves the methods that read state. */
+public final class QueryService {
+    /** Bounds the responses of about 1 MB that are being assembled from the log. */
+    private static final int MAX_LOG_READS = 32;
+
+    /** Computes an answer from the current state and passes it to {@code reply}, now or later. */
+    @FunctionalInterface
+    private interface AsyncQuery<Q, R> {
+        void run(Q request, Consumer<CallResult<R>> reply);
+    }
+
+    private final Environment environment;
+    private final Partition partition;
+    private final SubmissionQueue submissions;
+    private final NetworkId networkId;
+    private final QueryScheduler scheduler;
+    private final IoQueue logReads;
+    private final LongPolls statusPolls;
+    private final LongPolls evidencePolls;
+    private final Counter overloadCounter;
+    private int logReadCount;
+
+    public QueryService(Environment environment, Partition partition, SubmissionQueue submissions) {
+        this.environment = environment;
+        this.partition = partition;
+        this.submissions = submissions;
+        networkId = partition.getParameters().networkId();
+        scheduler = new QueryScheduler(environment);
+        logReads = environment.getStorage().createIoQueue();
+        statusPolls = new LongPolls(
+                environment, () -> partition.getView().getArchive().getSealedHeight());
+        evidencePolls = new LongPolls(
+                environment, () -> partition.getView().getEvidenceFeed().getSize() - 1L);
+        overloadCounter = environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_ledger_overloaded_queries_total",
+                        "Queries refused because too many were outstanding");
+    }
+
+    public void register() {
+        partition.setChangeListener(() -> {
+            statusPolls.wakeSatisfied();
+            evidencePolls.wakeSatisfied();
+        });
+        // Receivers need the time to keep accepting, so it bypasses the query limits.
+        environment.getNetwork().register(LedgerMethods.GET_TIME, (_, nonce, responder) -> sendTime(nonce, responder));
+        serve(LedgerMethods.GET_ACCOUNT, this::getAccount);
+        serve(LedgerMethods.GET_BOND, this::getBond);
+        serve(LedgerMethods.GET_BATCH, this::getBatch);
+        serve(
+                LedgerMethods.GET_LOCK,
+                lockId -> succeedIfFound(partition.getView().findLock(lockId), "lock_id=" + lockId));
+        serve(LedgerMethods.GET_LOCK_IDS, this::getLockIds);
+        serve(LedgerMethods.GET_OWNER_LOCKS, this::getOwnerLocks);
+        serve(LedgerMethods.GET_SPEND_STATUSES, this::getSpendStatuses);
+        serve(
+                LedgerMethods.GET_REGISTRY,
+                _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
+        serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
+        serveAsync(LedgerMethods.FIND_CONFLICTS, this::findConflicts);
+        serveAsync(
+                LedgerMethods.GET_STATUS,
+                (height, reply) -> statusPolls.await(
+                        height,
+                        () -> reply.accept(new CallResult.Success<>(
+                                partition.getView().getStatus(submissions.getBacklogBytes())))));
+        serveAsync(
+                LedgerMethods.POLL_EVIDENCE,
+                (firstIndex, reply) -> evidencePolls.await(
+                        firstIndex,
+                        () -> reply.accept(new CallResult.Success<>(partition
+                                .getView()
+                                .getEvidenceFeed()
+                                .read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS)))));
+    }
+
+    private <Q, R> void serve(Method<Q, R> method, Function<Q, CallResult<R>> query) {
+        serveAsync(method, (request, reply) -> reply.accept(query.apply(request)));
+    }
+
+    private <Q, R> void serveAsync(Method<Q, R> method, AsyncQuery<Q, R> query) {
+        environment.getNetwork().register(method, (caller, request, responder) -> {
+            if (partition.admit(responder)
+                    && !scheduler.tryAdd(
+                            caller.connectionId(), onFinished -> runQuery(query, request, responder, onFinished))) {
+                overloadCounter.increment();
+                responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
+            }
+        });
+    }
+
+    private <Q, R> void runQuery(AsyncQuery<Q, R> query, Q request, Responder<R> responder, Runnable onFinished) {
+        if (!responder.isOpen()) {
+            onFinished.run();
+            return;
+        }
+        query.run(
+                request,
+                result -> partition.getLog().awaitCommitted(() -> {
+                    onFinished.run();
+                    switch (result) {
+                        case CallResult.Success<R>(R value) -> responder.respond(value);
+                        case CallResult.Failure<R> failure -> responder.fail(failure.code(), failure.message());
+                    }
+                }));
+    }
+
+    /**
+     * No batch is sealed before every partition has closed it, so the closed height is an upper bound. That holds for an
+     * uncommitted close too, so the reply need not wait.
+     */
+    private void sendTime(Hash nonce, Responder<TimeReply> responder) {
+        if (partition.admit(responder)) {
+            responder.respond(TimeReply.sign(
+                    networkId,
+                    nonce,
+                    partition.getState().getClosedHeight(),
+                    partition.getSetup().ledgerKey()));
+        }
+    }
+
+    private CallResult<AccountStatus> getAccount(PublicKey account) {
+        return answerIfLocal(
+                IntStream.of(getRouting().getAccountPartition(account)),
+                () -> partition.getView().getAccount(account));
+    }
+
+    private CallResult<BondStatus> getBond(PublicKey operator) {
+        return answerIfLocal(
+                IntStream.of(LedgerRouting.COORDINATOR_PARTITION),
+                () -> partition.getView().getBond(operator));
+    }
+
+    private CallResult<OwnerLocksPage> getOwnerLocks(OwnerLocksRequest request) {
+        return answerIfLocal(
+                IntStream.of(getRouting().getLockPartition(request.committeeId(), request.owner())),
+                () -> partition.getView().getOwnerLocks(request));
+    }
+
+    private CallResult<List<SpendStatus>> getSpendStatuses(List<Spend> spends) {
+        return answerIfLocal(
+                spends.stream().mapToInt(getRouting()::getSpendPartition),
+                () -> spends.stream().map(partition.getView()::getSpendStatus).toList());
+    }
+
+    private CallResult<SealedBatch> getBatch(long height) {
+        BatchArchive archive = partition.getView().getArchive();
+        return succeedIfFound(
+                height <= archive.getSealedHeight() ? archive.getBatch(height) : null,
+                "sealed batch with height=" + height);
+    }
+
+    private CallResult<LockIdPage> getLockIds(PageRequest request) {
+        BatchArchive archive = partition.getView().getArchive();
+        return succeedIfFound(
+                request.height() <= archive.getConfirmedHeight()
+                        ? archive.getLockIds(request.height(), request.cursor())
+                        : null,
+                "page=%d of a confirmed batch with height=%d".formatted(request.cursor(), request.height()));
+    }
+
+    private void exportBatch(PageRequest request, Consumer<CallResult<ExportPage>> reply) {
+        BatchArchive archive = partition.getView().getArchive();
+        if (request.height() > archive.getSealedHeight()) {
+            reply.accept(succeedIfFound(null, "sealed batch with height=" + request.height()));
+            return;
+        }
+        BatchArchive.BlockPage page = archive.getBlocks(request.height(), request.cursor());
+        readLog(reply, () -> {
+            ByteWriter entries = new ByteWriter();
+            page.blocks().forEach(block -> block.expand(networkId, partition.getLog()::readCommitted, entries));
+            return new ExportPage(page.nextCursor(), entries.toByteArray());
+        });
+    }
+
+    private void findConflicts(List<Spend> spends, Consumer<CallResult<CertificateBundle>> reply) {
+        Map<Long, Set<Integer>> indexesByPosition = new TreeMap<>();
+        for (Spend spend : spends) {
+            for (PartitionView.CertificateLocation location :
+                    partition.getView().findConflicts(spend)) {
+                indexesByPosition
+                        .computeIfAbsent(location.logPosition(), _ -> new TreeSet<>())
+                        .add(location.bundleIndex());
+            }
+        }
+        if (indexesByPosition.isEmpty()) {
+            reply.accept(new CallResult.Success<>(new CertificateBundle(List.of())));
+            return;
+        }
+        readLog(reply, () -> {
+            List<Certificate> found = new ArrayList<>();
+            indexesByPosition.forEach((position, indexes) -> {
+                List<Certificate> bundle = Command.SettleCertificates.readCertificates(
+                        networkId, partition.getLog().readCommitted(position));
+                indexes.forEach(index -> found.add(bundle.get(index)));
+            });
+            return new CertificateBundle(found);
+        });
+    }
+
+    /** Runs {@code task} off the event loop, once every command that it may read is committed. */
+    private <R> void readLog(Consumer<CallResult<R>> reply, IoQueue.Task<R> task) {
+        if (logReadCount >= MAX_LOG_READS) {
+            overloadCounter.increment();
+            reply.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, "too many log reads are outstanding"));
+            return;
+        }
+        logReadCount++;
+        partition
+                .getLog()
+                .awaitCommitted(() -> logReads.submit(task, value -> {
+                    logReadCount--;
+                    reply.accept(new CallResult.Success<>(value));
+                }));
+    }
+
+    private <R> CallResult<R> answerIfLocal(IntStream owningPartitions, Supplier<R> answer) {
+        int index = partition.getSetup().partition();
+        return owningPartitions.allMatch(owningPartition -> owningPartition == index)
+                ? new CallResult.Success<>(answer.get())
+                : new CallResult.Failure<>(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "partition=%d does not hold the subject of the query".formatted(index));
+    }
+
+    private static <R> CallResult<R> succeedIfFound(@Nullable R value, String subject) {
+        return value == null
+                ? new CallResult.Failure<>(ErrorCode.NOT_FOUND, "no " + subject)
+                : new CallResult.Success<>(value);
+    }
+
+    private LedgerRouting getRouting() {
+        return partition.getSetup().routing();
+    }
+}

@@ -1,0 +1,78 @@
+package org.signonce.ledger.service;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.Environment;
+
+/**
+ * Verifies submissions in parallel and applies them in arrival order. The end of a batch takes its place in the same
+ * order, so a certificate that arrived before it precedes that batch's reclaims at any backlog.
+ */
+public final class SubmissionQueue {
+    /** One connection may fill this fraction of the backlog, which leaves room for the others. */
+    private static final int CONNECTION_SHARE_DIVISOR = 4;
+
+    /** A request costs about as much as this many bytes, however small it is. */
+    private static final int MIN_WEIGHT_BYTES = 1024;
+
+    private static final class Slot {
+        private @Nullable Runnable action;
+    }
+
+    private final Environment environment;
+    private final long maxBacklogBytes;
+    private final ArrayDeque<Slot> slots = new ArrayDeque<>();
+    private final Long2LongOpenHashMap backlogBytesByConnection = new Long2LongOpenHashMap();
+    private long backlogBytes;
+
+    public SubmissionQueue(Environment environment, long maxBacklogBytes) {
+        this.environment = environment;
+        this.maxBacklogBytes = maxBacklogBytes;
+    }
+
+    public long getBacklogBytes() {
+        return backlogBytes;
+    }
+
+    /** Reserves room for a submission, and returns the task that frees it, or null if there is no room. */
+    @Nullable
+    Runnable tryReserve(long connectionId, int sizeBytes) {
+        if (backlogBytes >= maxBacklogBytes
+                || backlogBytesByConnection.get(connectionId) > maxBacklogBytes / CONNECTION_SHARE_DIVISOR) {
+            return null;
+        }
+        long weightBytes = Math.max(sizeBytes, MIN_WEIGHT_BYTES);
+        backlogBytes += weightBytes;
+        backlogBytesByConnection.addTo(connectionId, weightBytes);
+        return () -> {
+            backlogBytes -= weightBytes;
+            if (backlogBytesByConnection.addTo(connectionId, -weightBytes) == weightBytes) {
+                backlogBytesByConnection.remove(connectionId);
+            }
+        };
+    }
+
+    /** Runs {@code verification} on a worker, and the action that it returns after all earlier ones. */
+    void addVerified(Supplier<Runnable> verification) {
+        Slot slot = new Slot();
+        slots.add(slot);
+        environment.offload(verification, action -> complete(slot, action));
+    }
+
+    /** Runs {@code action} after all earlier ones. */
+    void add(Runnable action) {
+        Slot slot = new Slot();
+        slots.add(slot);
+        complete(slot, action);
+    }
+
+    private void complete(Slot slot, Runnable action) {
+        slot.action = action;
+        while (!slots.isEmpty() && slots.element().action != null) {
+            Objects.requireNonNull(slots.remove().action).run();
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package org.signonce.ledger.service;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.state.Command;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SignatureBatch;
+
+/** Decodes a submission and checks everything that needs no state. Thread-safe. */
+final class SubmissionVerifier {
+    /**
+     * @param refusals for each item, why it failed verification, or null if {@code command} holds it
+     */
+    record Verified(@Nullable Command command, @Nullable Outcome[] refusals) {}
+
+    private final LedgerRouting routing;
+    private final int partition;
+    private final NetworkId networkId;
+    private final SpendValidator validator;
+
+    SubmissionVerifier(LedgerRouting routing, int partition) {
+        this.routing = routing;
+        this.partition = partition;
+        networkId = routing.directory().parameters().networkId();
+        validator = new SpendValidator(routing.directory().parameters());
+    }
+
+    Verified verifyCertificates(byte[] submission, Map<Integer, Committee> committeesById) {
+        List<Certificate> certificates =
+                CertificateBundle.CODEC.decode(networkId, submission).certificates();
+        @Nullable RefusalCode[] codes = validator.validateCertificates(certificates, committeesById::get);
+        @Nullable Outcome[] refusals = new Outcome[codes.length];
+        int[] voterMasks = new int[codes.length];
+        for (int index = 0; index < codes.length; index++) {
+            Certificate certificate = certificates.get(index);
+            RefusalCode code = codes[index];
+            if (routing.getSpendPartition(certificate.spend()) != partition) {
+                refusals[index] = Outcome.WRONG_PARTITION;
+            } else if (code != null) {
+                refusals[index] = Outcome.fromRefusal(code);
+            } else {
+                voterMasks[index] = getVoterMask(
+                        certificate,
+                        Objects.requireNonNull(
+                                committeesById.get(certificate.spend().committeeId())));
+            }
+        }
+        List<SignedSpend> spends =
+                certificates.stream().map(Certificate::signedSpend).toList();
+        return new Verified(new Command.SettleCertificates(submission, spends, voterMasks), refusals);
+    }
+
+    Verified verifyOperations(byte[] submission) {
+        List<SignedOperation> operations = SignedOperation.LIST_CODEC.decode(networkId, submission);
+        SignatureBatch signatures = new SignatureBatch();
+        operations.forEach(signed -> signatures.add(signed.signer(), signed.id(), signed.signature()));
+        boolean[] valid = signatures.verify();
+        @Nullable Outcome[] refusals = new Outcome[valid.length];
+        List<SignedOperation> accepted = new ArrayList<>();
+        for (int index = 0; index < valid.length; index++) {
+            if (routing.getOperationPartition(operations.get(index)) != partition) {
+                refusals[index] = Outcome.WRONG_PARTITION;
+            } else if (!valid[index]) {
+                refusals[index] = Outcome.INVALID_SIGNATURE;
+            } else {
+                accepted.add(operations.get(index));
+            }
+        }
+        return new Verified(new Command.RunOperations(accepted), refusals);
+    }
+
+    Verified verifyEvidence(byte[] submission) {
+        Evidence evidence = Evidence.CODEC.decode(networkId, submission);
+        return evidence.verify()
+                ? new Verified(new Command.RecordEvidence(evidence), new Outcome[1])
+                : new Verified(null, new Outcome[] {Outcome.INVALID_EVIDENCE});
+    }
+
+    private static int getVoterMask(Certificate certificate, Committee committee) {
+        int voterMask = 0;
+        for (Vote vote : certificate.votes()) {
+            int memberIndex = committee.operators().indexOf(vote.operator());
+            voterMask |= memberIndex >= 0 && vote.verify() ? 1 << memberIndex : 0;
+        }
+        return voterMask;
+    }
+}

@@ -1,0 +1,201 @@
+package org.signonce.ledger.state;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.LruCache;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.BatchHeader;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockProof;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.SignedHeader;
+import org.signonce.protocol.api.ledger.LockIdPage;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.PartitionSummary;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.MerklePath;
+import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
+
+/**
+ * The sealed batches: headers, lock proofs and exports. Memory holds one pointer per batch and a few caches. Headers
+ * are stored unsigned; Ed25519 is deterministic, so every partition derives the same signature on demand.
+ */
+public final class BatchArchive {
+    private static final int CACHED_BATCH_COUNT = 64;
+    private static final int CACHED_PAGE_COUNT = 128;
+    private static final int EXPORT_PAGE_BYTES = 1 << 20;
+    private static final int EXPORT_PAGE_BLOCKS = 512;
+
+    /** Up to {@link LockIdPage#MAX_LOCK_IDS} leaves in the history file, and the root of their subtree. */
+    record LeafPage(long pointer, Hash root) implements Encodable {
+        static LeafPage readFrom(ByteReader reader) {
+            return new LeafPage(reader.readVarint(), Hash.readFrom(reader));
+        }
+
+        static MerkleTree buildTree(NetworkId networkId, List<LeafPage> pages) {
+            return MerkleTree.buildAbove(
+                    networkId, pages.stream().map(LeafPage::root).toList());
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(pointer).write(root);
+        }
+    }
+
+    /** The blocks of one export page; {@code nextCursor} is 0 on the last page. */
+    public record BlockPage(List<ExportBlock> blocks, int nextCursor) {}
+
+    private record Batch(
+            SignedHeader sealedHeader,
+            SignedHeader confirmedHeader,
+            List<PartitionSummary> summaries,
+            List<LeafPage> leafPages,
+            MerkleTree pageTree,
+            MerkleTree partitionTree,
+            long blockListPointer) {}
+
+    private record Subtree(List<LockLeaf> leaves, MerkleTree tree) {}
+
+    private final NetworkParameters parameters;
+    private final int partition;
+    private final SigningKey ledgerKey;
+    private final HistoryFile history;
+    private final LruCache<Batch> batches = new LruCache<>(CACHED_BATCH_COUNT);
+    private final LruCache<Subtree> subtrees = new LruCache<>(CACHED_PAGE_COUNT);
+    private final LruCache<LongArrayList> blockLists = new LruCache<>(4);
+    private LongArrayList batchPointers = new LongArrayList();
+    private Hash lastHeaderHash = Hash.ZERO;
+
+    BatchArchive(NetworkParameters parameters, int partition, SigningKey ledgerKey, HistoryFile history) {
+        this.parameters = parameters;
+        this.partition = partition;
+        this.ledgerKey = ledgerKey;
+        this.history = history;
+    }
+
+    public long getSealedHeight() {
+        return batchPointers.size() - 1L;
+    }
+
+    public long getConfirmedHeight() {
+        return Math.max(0, getSealedHeight() - parameters.confirmationDepth() + 1);
+    }
+
+    /** Returns the newest header with the status {@code SEALED}. */
+    public SignedHeader getSealedHeader() {
+        return loadBatch(getSealedHeight()).sealedHeader();
+    }
+
+    public SealedBatch getBatch(long height) {
+        Batch batch = loadBatch(height);
+        return new SealedBatch(
+                height <= getConfirmedHeight() ? batch.confirmedHeader() : batch.sealedHeader(), batch.summaries());
+    }
+
+    /** Requires a confirmed batch. Returns null if the page does not exist; page 0 of a batch without locks does. */
+    public @Nullable LockIdPage getLockIds(long height, int pageIndex) {
+        Batch batch = loadBatch(height);
+        if (pageIndex < batch.leafPages().size()) {
+            List<Hash> lockIds = readLeaves(batch.leafPages().get(pageIndex).pointer()).stream()
+                    .map(LockLeaf::lockId)
+                    .toList();
+            return new LockIdPage(
+                    batch.leafPages().size(), lockIds, getUpperPath(batch, pageIndex), batch.confirmedHeader());
+        }
+        MerklePath emptyPath = MerkleTree.buildAbove(parameters.networkId(), List.of(Hash.ZERO))
+                .getPath(0);
+        return pageIndex == 0 ? new LockIdPage(0, List.of(), emptyPath, batch.confirmedHeader()) : null;
+    }
+
+    public BlockPage getBlocks(long height, int cursor) {
+        LongArrayList pointers = blockLists.getOrLoad(
+                loadBatch(height).blockListPointer(), pointer -> SnapshotParts.readPointers(openBlob(pointer)));
+        List<ExportBlock> blocks = new ArrayList<>();
+        int next = cursor;
+        int entryBytes = 0;
+        while (next < pointers.size() && entryBytes < EXPORT_PAGE_BYTES && blocks.size() < EXPORT_PAGE_BLOCKS) {
+            blocks.add(ExportBlock.readFrom(openBlob(pointers.getLong(next++))));
+            entryBytes += blocks.getLast().entryBytes();
+        }
+        return new BlockPage(blocks, next < pointers.size() ? next : 0);
+    }
+
+    /** Requires that the batch which created {@code entry} is sealed. */
+    LockStatus describeLock(LockEntry entry) {
+        Batch batch = loadBatch(entry.createdHeight());
+        int pageIndex = entry.leafIndex() / LockIdPage.MAX_LOCK_IDS;
+        int indexInPage = entry.leafIndex() % LockIdPage.MAX_LOCK_IDS;
+        Subtree subtree = subtrees.getOrLoad(batch.leafPages().get(pageIndex).pointer(), pointer -> {
+            List<LockLeaf> leaves = readLeaves(pointer);
+            return new Subtree(leaves, LockLeaf.buildTree(parameters.networkId(), leaves));
+        });
+        LockProof proof = entry.createdHeight() > getConfirmedHeight()
+                ? null
+                : new LockProof(
+                        subtree.tree().getPath(indexInPage).concat(getUpperPath(batch, pageIndex)),
+                        batch.confirmedHeader());
+        Lock lock = new Lock(
+                entry.terms(), entry.amount(), subtree.leaves().get(indexInPage).fundingId());
+        return new LockStatus(lock, proof, entry.spentRanges(), entry.state());
+    }
+
+    /** Appends the next batch. */
+    void append(List<PartitionSummary> summaries, List<LeafPage> leafPages, LongArrayList blockPointers) {
+        BatchHeader header = SealedBatch.createHeader(parameters, batchPointers.size(), lastHeaderHash, summaries);
+        ByteWriter blockList = new ByteWriter();
+        SnapshotParts.writePointers(blockList, blockPointers);
+        ByteWriter blob = new ByteWriter().write(header).writeList(summaries).writeList(leafPages);
+        batchPointers.add(history.append(
+                blob.writeVarint(history.append(blockList.toByteArray())).toByteArray()));
+        lastHeaderHash = header.computeHash(parameters.networkId());
+    }
+
+    void save(ByteWriter writer) {
+        SnapshotParts.writePointers(writer.write(lastHeaderHash), batchPointers);
+    }
+
+    void restore(ByteReader reader) {
+        lastHeaderHash = Hash.readFrom(reader);
+        batchPointers = SnapshotParts.readPointers(reader);
+    }
+
+    private MerklePath getUpperPath(Batch batch, int pageIndex) {
+        return batch.pageTree().getPath(pageIndex).concat(batch.partitionTree().getPath(partition));
+    }
+
+    private List<LockLeaf> readLeaves(long pointer) {
+        return SnapshotParts.readAll(openBlob(pointer), LockLeaf::readFrom);
+    }
+
+    private Batch loadBatch(long height) {
+        return batches.getOrLoad(batchPointers.getLong(Math.toIntExact(height)), pointer -> {
+            NetworkId networkId = parameters.networkId();
+            ByteReader reader = openBlob(pointer);
+            BatchHeader header = BatchHeader.readFrom(reader);
+            List<PartitionSummary> summaries = SealedBatch.readSummaries(reader);
+            List<LeafPage> leafPages = SnapshotParts.readAll(reader, LeafPage::readFrom);
+            return new Batch(
+                    SignedHeader.sign(networkId, header, SignedHeader.Status.SEALED, ledgerKey),
+                    SignedHeader.sign(networkId, header, SignedHeader.Status.CONFIRMED, ledgerKey),
+                    summaries,
+                    leafPages,
+                    LeafPage.buildTree(networkId, leafPages),
+                    SealedBatch.buildLockTree(networkId, summaries),
+                    reader.readVarint());
+        });
+    }
+
+    private ByteReader openBlob(long pointer) {
+        return new ByteReader(parameters.networkId(), history.read(pointer));
+    }
+}

@@ -1,0 +1,207 @@
+package org.signonce.ledger.state;
+
+import java.util.Arrays;
+import java.util.List;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.api.ledger.PartitionSummary;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+
+/** One record of a partition's log. The partition's state is a deterministic function of its commands. */
+public sealed interface Command extends Encodable {
+    Codec<Command> CODEC = Codec.of(Command::readFrom);
+
+    private static Command readFrom(ByteReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case Genesis.TAG -> Genesis.readFields(reader);
+            case SettleCertificates.TAG -> SettleCertificates.readFields(reader);
+            case RunOperations.TAG -> RunOperations.readFields(reader);
+            case RecordEvidence.TAG -> new RecordEvidence(Evidence.readFrom(reader));
+            case RunReclaims.TAG -> new RunReclaims();
+            case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
+            case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
+            case FinishBatch.TAG -> new FinishBatch();
+            case SealBatch.TAG -> new SealBatch(SealedBatch.readSummaries(reader));
+            default -> throw new DecodeException("unknown ledger command tag " + tag);
+        };
+    }
+
+    private static byte[] readPayload(ByteReader reader) {
+        return reader.readBytes("payload", Integer.MAX_VALUE);
+    }
+
+    /**
+     * The first command. It holds the log's format version and everything in the network directory on which the state
+     * depends.
+     *
+     * @param layoutHash covers the network's parameters, genesis committees and partition count, and this partition's index
+     */
+    record Genesis(Hash layoutHash, List<PublicKey> operators) implements Command {
+        private static final int TAG = 1;
+        private static final int LOG_VERSION = 1;
+        private static final Domain LAYOUT_DOMAIN = new Domain("ledger/layout");
+
+        public static Genesis of(NetworkDirectory directory, int partition) {
+            NetworkParameters parameters = directory.parameters();
+            ByteWriter layout = new ByteWriter()
+                    .write(parameters.ledgerKey())
+                    .write(parameters.issuerKey())
+                    .writeVarint(parameters.genesisTimeMillis())
+                    .writeVarint(parameters.batchIntervalMillis())
+                    .writeVarint(parameters.confirmationDepth())
+                    .writeList(directory.committees())
+                    .writeVarint(directory.ledgerPartitions().size())
+                    .writeVarint(partition);
+            return new Genesis(
+                    parameters.networkId().hash(LAYOUT_DOMAIN, layout),
+                    directory.operators().stream()
+                            .map(NetworkDirectory.Operator::key)
+                            .toList());
+        }
+
+        /** Throws unless {@code logged} was created for the same network and partition as this command. */
+        public void requireSameLayout(Genesis logged) {
+            if (!layoutHash.equals(logged.layoutHash())) {
+                throw new IllegalStateException(
+                        "the ledger log belongs to another network or partition: layoutHash=%s, expected %s"
+                                .formatted(logged.layoutHash(), layoutHash));
+            }
+        }
+
+        private static Genesis readFields(ByteReader reader) {
+            reader.expectVersion("ledger log", LOG_VERSION);
+            return new Genesis(Hash.readFrom(reader), SnapshotParts.readAll(reader, PublicKey::readFrom));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeByte(LOG_VERSION).write(layoutHash).writeList(operators);
+        }
+    }
+
+    /**
+     * A bundle whose signatures have been verified.
+     *
+     * @param spends the decoded spends of {@code encodedBundle}
+     * @param voterMasks for each certificate, the members with a valid vote, or 0 if it failed verification
+     */
+    record SettleCertificates(byte[] encodedBundle, List<SignedSpend> spends, int[] voterMasks) implements Command {
+        private static final int TAG = 2;
+
+        private static SettleCertificates readFields(ByteReader reader) {
+            byte[] encodedBundle = readPayload(reader);
+            List<SignedSpend> spends =
+                    CertificateBundle.readSpends(new ByteReader(reader.getNetworkId(), encodedBundle));
+            int[] voterMasks = new int[spends.size()];
+            Arrays.setAll(voterMasks, _ -> SnapshotParts.readInt(reader));
+            return new SettleCertificates(encodedBundle, spends, voterMasks);
+        }
+
+        /** Returns the certificates of the bundle that an encoded {@code SettleCertificates} command holds. */
+        public static List<Certificate> readCertificates(NetworkId networkId, byte[] encodedCommand) {
+            ByteReader reader = new ByteReader(networkId, encodedCommand);
+            reader.expectVersion("certificate command", TAG);
+            return CertificateBundle.CODEC
+                    .decode(networkId, readPayload(reader))
+                    .certificates();
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeBytes(encodedBundle);
+            for (int voterMask : voterMasks) {
+                writer.writeVarint(voterMask);
+            }
+        }
+    }
+
+    /** Operations of this partition whose signatures have been verified. */
+    record RunOperations(List<SignedOperation> operations) implements Command {
+        private static final int TAG = 3;
+
+        private static RunOperations readFields(ByteReader reader) {
+            return new RunOperations(SignedOperation.LIST_CODEC.read(reader));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeList(operations);
+        }
+    }
+
+    /** Evidence that has been verified. */
+    record RecordEvidence(Evidence evidence) implements Command {
+        private static final int TAG = 4;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(evidence);
+        }
+    }
+
+    /** Runs a bounded number of the reclaims that are due in the open batch, which is about to close. */
+    record RunReclaims() implements Command {
+        private static final int TAG = 5;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG);
+        }
+    }
+
+    /** Ends the operations of batch {@code height} and opens the next batch. No reclaim may be due. */
+    record CloseBatch(long height, long claimWindowMillis) implements Command {
+        private static final int TAG = 6;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(height).writeVarint(claimWindowMillis);
+        }
+    }
+
+    /** The next page of credits that partition {@code source} sent in the closed batch. */
+    record ApplyCredits(int source, byte[] entries) implements Command {
+        private static final int TAG = 7;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(source).writeBytes(entries);
+        }
+    }
+
+    /** States that the closed batch has received all its credits, which fixes this partition's summary. */
+    record FinishBatch() implements Command {
+        private static final int TAG = 8;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG);
+        }
+    }
+
+    /** Seals the closed batch. The header is a function of the summaries of all partitions. */
+    record SealBatch(List<PartitionSummary> summaries) implements Command {
+        private static final int TAG = 9;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeList(summaries);
+        }
+    }
+}

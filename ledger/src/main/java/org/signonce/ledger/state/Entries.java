@@ -1,0 +1,75 @@
+package org.signonce.ledger.state;
+
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** The encodings of the entries in a batch's operation section; docs/protocol/ledger.md specifies them. */
+final class Entries {
+    private Entries() {}
+
+    /** Appends {@code entry} with its length prefix; {@code scratch} is overwritten. */
+    static void writeFramed(ByteWriter output, ByteWriter scratch, Encodable entry) {
+        scratch.reset().write(entry);
+        output.writeVarint(scratch.size()).writeRaw(scratch.getBuffer(), 0, scratch.size());
+    }
+
+    static Encodable encodeSpend(Outcome outcome, int voterMask, Spend spend) {
+        return writer ->
+                writer.writeByte(1).write(outcome).writeVarint(voterMask).write(spend);
+    }
+
+    static Encodable encodeIssue(Hash operationId, PublicKey account, long amount) {
+        return writer -> writer.writeByte(2).write(operationId).write(account).writeVarint(amount);
+    }
+
+    static Encodable encodeTransfer(Hash operationId, PublicKey payer, PublicKey payee, long amount) {
+        return encodeMovement(3, operationId, payer, payee, amount);
+    }
+
+    static Encodable encodeFunding(Hash operationId, PublicKey payer, long amount, int lockCount) {
+        return writer -> writer.writeByte(4)
+                .write(operationId)
+                .write(payer)
+                .writeVarint(amount)
+                .writeVarint(lockCount);
+    }
+
+    static Encodable encodeBondPosting(Hash operationId, PublicKey payer, PublicKey operator, long amount) {
+        return encodeMovement(5, operationId, payer, operator, amount);
+    }
+
+    static Encodable encodeReversal(Outcome outcome, long refundAmount, Spend spend) {
+        return writer ->
+                writer.writeByte(6).write(outcome).writeVarint(refundAmount).write(spend);
+    }
+
+    static Encodable encodeRefund(Hash operationId, long amount, Spend spend) {
+        return writer ->
+                writer.writeByte(7).write(operationId).writeVarint(amount).write(spend);
+    }
+
+    static Encodable encodeRefundPayment(Hash spendId, PublicKey payer, PublicKey owner, long amount) {
+        return encodeMovement(8, spendId, payer, owner, amount);
+    }
+
+    static Encodable encodeReclaim(Hash lockId, PublicKey owner, long amount) {
+        return writer -> writer.writeByte(9).write(lockId).write(owner).writeVarint(amount);
+    }
+
+    static Encodable encodeClaimPayment(Hash spendId, PublicKey operator, PublicKey payee, long amount) {
+        return encodeMovement(10, spendId, operator, payee, amount);
+    }
+
+    static Encodable encodeBondRelease(Hash operationId, PublicKey operator, long amount) {
+        return writer -> writer.writeByte(11).write(operationId).write(operator).writeVarint(amount);
+    }
+
+    private static Encodable encodeMovement(int tag, Hash id, PublicKey source, PublicKey target, long amount) {
+        return writer ->
+                writer.writeByte(tag).write(id).write(source).write(target).writeVarint(amount);
+    }
+}

@@ -1,0 +1,84 @@
+package org.signonce.ledger.state;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistoryIndex;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+
+/** The evidence that this partition has found or received, in order and without duplicates. */
+public final class EvidenceFeed {
+    private static final Domain KEY_DOMAIN = new Domain("ledger/evidence-key");
+
+    private final NetworkId networkId;
+    private final HistoryFile history;
+    private final HistoryIndex historyIndex;
+    private final RegistryReplica registry;
+    private final OpenBatch batch;
+    private LongArrayList pointers = new LongArrayList();
+
+    EvidenceFeed(
+            NetworkId networkId,
+            HistoryFile history,
+            HistoryIndex historyIndex,
+            RegistryReplica registry,
+            OpenBatch batch) {
+        this.networkId = networkId;
+        this.history = history;
+        this.historyIndex = historyIndex;
+        this.registry = registry;
+        this.batch = batch;
+    }
+
+    public int getSize() {
+        return pointers.size();
+    }
+
+    public List<Evidence> read(long firstIndex, int maxCount) {
+        return pointers.subList((int) Math.min(firstIndex, pointers.size()), pointers.size())
+                .longStream()
+                .limit(maxCount)
+                .mapToObj(pointer -> Evidence.CODEC.decode(networkId, history.read(pointer)))
+                .toList();
+    }
+
+    /** Publishes verified {@code evidence}, unless it repeats an operator and a pair of spends, and convicts. */
+    Decision publish(Evidence evidence) {
+        if (!registry.isOperator(evidence.operator())) {
+            return batch.decide(Outcome.UNKNOWN_OPERATOR);
+        }
+        List<Hash> spendIds = Stream.of(
+                        evidence.firstSpend().id(), evidence.secondSpend().id())
+                .sorted()
+                .toList();
+        Hash key = networkId.hash(
+                KEY_DOMAIN, new ByteWriter().write(evidence.operator()).writeList(spendIds));
+        Decision decision = historyIndex.find(HistoryIndex.Kind.EVIDENCE, key, Decision::readFrom);
+        if (decision == null) {
+            decision = batch.decide(Outcome.APPLIED);
+            historyIndex.put(HistoryIndex.Kind.EVIDENCE, key, decision);
+            pointers.add(history.append(evidence.encode()));
+            if (registry.convict(evidence)) {
+                batch.broadcast(new Credit.Conviction(evidence));
+            }
+        }
+        return decision;
+    }
+
+    void save(ByteWriter writer) {
+        SnapshotParts.writePointers(writer, pointers);
+    }
+
+    void restore(ByteReader reader) {
+        pointers = SnapshotParts.readPointers(reader);
+    }
+}

@@ -1,0 +1,57 @@
+package org.signonce.ledger.state;
+
+import org.signonce.ledger.store.RowIndex;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+
+/**
+ * A copy of one lock's state.
+ *
+ * @param row the lock's row while it is live, otherwise {@link RowIndex#NO_ROW}
+ * @param hasSpendNotes whether a spend whose first input is this lock may have a {@link SpendNote}
+ */
+record LockEntry(
+        int row,
+        LockTerms terms,
+        long amount,
+        long createdHeight,
+        int leafIndex,
+        IntervalSet spentRanges,
+        SpendHistory.Cursor historyCursor,
+        LockStatus.State state,
+        boolean hasSpendNotes)
+        implements Encodable {
+    /** Reads a closed lock. */
+    static LockEntry readFrom(ByteReader reader) {
+        return new LockEntry(
+                RowIndex.NO_ROW,
+                LockTerms.readFrom(reader),
+                reader.readVarint(),
+                reader.readVarint(),
+                SnapshotParts.readInt(reader),
+                IntervalSet.readFrom(reader),
+                SpendHistory.Cursor.readFrom(reader),
+                LockStatus.State.fromId(reader.readByte()),
+                true);
+    }
+
+    boolean isLive() {
+        return row != RowIndex.NO_ROW;
+    }
+
+    LockEntry toClosed(LockStatus.State finalState) {
+        return new LockEntry(
+                RowIndex.NO_ROW, terms, amount, createdHeight, leafIndex, spentRanges, historyCursor, finalState, true);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.write(terms).writeVarint(amount).writeVarint(createdHeight).writeVarint(leafIndex);
+        writer.write(spentRanges).write(historyCursor).writeByte(state.getId());
+    }
+}

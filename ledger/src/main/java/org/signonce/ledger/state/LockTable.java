@@ -1,0 +1,299 @@
+package org.signonce.ledger.state;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.store.HistoryIndex;
+import org.signonce.ledger.store.LongTable;
+import org.signonce.ledger.store.RowIndex;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+
+/**
+ * The locks of one partition. A live lock takes one row of 18 words and a slot in each of two indexes; a lock that is
+ * fully spent or reclaimed moves to the history index and frees them.
+ */
+final class LockTable {
+    // Columns of definitions, which change only when a row is reused. A snapshot rarely has to copy them.
+    private static final int ID = 0;
+    private static final int OWNER = 4;
+    private static final int AMOUNT = 8;
+    private static final int FALLBACK_TIME = 9;
+    private static final int COMMITTEE_AND_LEAF = 10;
+    private static final int DEFINITION_COLUMNS = 11;
+
+    // Columns of states.
+    private static final int SPENT_PREFIX = 0;
+    private static final int CHAIN_POINTER_AND_LENGTH = 1;
+    private static final int CHAIN_START = 2;
+    private static final int CHAIN_END = 3;
+    private static final int SPINE_POINTER = 4;
+    private static final int HEIGHT_AND_FLAGS = 5;
+    /** The previous and next lock of the same owner; in a free row, the next free row. */
+    private static final int LINKS = 6;
+
+    private static final int STATE_COLUMNS = 7;
+
+    private static final int LIVE = 1;
+    private static final int RECLAIM_QUEUED = 2;
+    private static final int HAS_SPEND_NOTES = 4;
+    private static final long FRAGMENTED = -1;
+
+    private final LongTable definitions = new LongTable(DEFINITION_COLUMNS);
+    private final LongTable states = new LongTable(STATE_COLUMNS);
+    private final RowIndex rowsById;
+    private final RowIndex firstRowsByOwner;
+    private final HistoryIndex historyIndex;
+
+    /** The spent ranges of the locks whose {@link #SPENT_PREFIX} is {@link #FRAGMENTED}. */
+    private final Int2ObjectOpenHashMap<IntervalSet> fragmentedRanges = new Int2ObjectOpenHashMap<>();
+
+    private int rowCount;
+    private int firstFreeRow = RowIndex.NO_ROW;
+    private int liveCount;
+    private int queuedReclaimCount;
+    private long unspentTotal;
+
+    LockTable(HistoryIndex historyIndex, long hashSeed) {
+        this.historyIndex = historyIndex;
+        rowsById = new RowIndex(hashSeed);
+        firstRowsByOwner = new RowIndex(hashSeed);
+    }
+
+    int getLiveCount() {
+        return liveCount;
+    }
+
+    int getQueuedReclaimCount() {
+        return queuedReclaimCount;
+    }
+
+    long getUnspentTotal() {
+        return unspentTotal;
+    }
+
+    void add(Hash lockId, Lock lock, long createdHeight, int leafIndex) {
+        int row = firstFreeRow;
+        if (row == RowIndex.NO_ROW) {
+            row = rowCount++;
+        } else {
+            firstFreeRow = getNextRow(row);
+        }
+        definitions.setHash(row, ID, lockId);
+        definitions.setHash(row, OWNER, lock.owner().point());
+        definitions.set(row, AMOUNT, lock.amount());
+        definitions.set(row, FALLBACK_TIME, lock.fallbackTimeMillis());
+        definitions.set(row, COMMITTEE_AND_LEAF, (long) lock.committeeId() << 32 | leafIndex);
+        states.set(row, HEIGHT_AND_FLAGS, createdHeight << 8 | LIVE);
+        rowsById.add(lockId.word0(), row);
+        linkToOwner(row, lock.owner());
+        liveCount++;
+        unspentTotal += lock.amount();
+    }
+
+    /** Returns the live or closed lock with this ID, or null. */
+    @Nullable
+    LockEntry find(Hash lockId) {
+        int row = findRow(lockId);
+        return row == RowIndex.NO_ROW
+                ? historyIndex.find(HistoryIndex.Kind.CLOSED_LOCK, lockId, LockEntry::readFrom)
+                : getEntry(row);
+    }
+
+    int findRow(Hash lockId) {
+        return rowsById.find(lockId.word0(), row -> getId(row).equals(lockId));
+    }
+
+    /** Returns the first of an owner's live locks; {@link #getNextRow} returns the others. */
+    int findFirstRow(PublicKey owner) {
+        return firstRowsByOwner.find(
+                owner.point().word0(), row -> definitions.getHash(row, OWNER).equals(owner.point()));
+    }
+
+    int getNextRow(int row) {
+        return (int) states.get(row, LINKS);
+    }
+
+    Hash getId(int row) {
+        return definitions.getHash(row, ID);
+    }
+
+    boolean isReclaimQueued(int row) {
+        return hasFlag(row, RECLAIM_QUEUED);
+    }
+
+    LockEntry getEntry(int row) {
+        long committeeAndLeaf = definitions.get(row, COMMITTEE_AND_LEAF);
+        long chain = states.get(row, CHAIN_POINTER_AND_LENGTH);
+        return new LockEntry(
+                row,
+                new LockTerms(
+                        new PublicKey(definitions.getHash(row, OWNER)),
+                        (int) (committeeAndLeaf >>> 32),
+                        definitions.get(row, FALLBACK_TIME)),
+                definitions.get(row, AMOUNT),
+                states.get(row, HEIGHT_AND_FLAGS) >>> 8,
+                (int) committeeAndLeaf,
+                getSpentRanges(row),
+                new SpendHistory.Cursor(
+                        chain >>> 8,
+                        (int) (chain & 0xff),
+                        states.get(row, CHAIN_START),
+                        states.get(row, CHAIN_END),
+                        states.get(row, SPINE_POINTER)),
+                isReclaimQueued(row) ? LockStatus.State.RECLAIM_QUEUED : LockStatus.State.OPEN,
+                hasFlag(row, HAS_SPEND_NOTES));
+    }
+
+    /** Marks the coins of {@code input} as spent in the live lock {@code entry}, and closes it if none remain. */
+    void spend(LockEntry entry, Input input, SpendHistory.Cursor cursor) {
+        int row = entry.row();
+        IntervalSet spentRanges = entry.spentRanges().add(input.offset(), input.end());
+        if (spentRanges.getIntervalCount() == 1 && spentRanges.getStart(0) == 0) {
+            if (states.get(row, SPENT_PREFIX) == FRAGMENTED) {
+                fragmentedRanges.remove(row);
+            }
+            states.set(row, SPENT_PREFIX, spentRanges.getEnd(0));
+        } else {
+            fragmentedRanges.put(row, spentRanges);
+            states.set(row, SPENT_PREFIX, FRAGMENTED);
+        }
+        states.set(row, CHAIN_POINTER_AND_LENGTH, cursor.chainPointer() << 8 | cursor.chainLength());
+        states.set(row, CHAIN_START, cursor.start());
+        states.set(row, CHAIN_END, cursor.end());
+        states.set(row, SPINE_POINTER, cursor.spinePointer());
+        unspentTotal -= input.amount();
+        if (states.get(row, SPENT_PREFIX) == entry.amount()) {
+            close(getEntry(row), LockStatus.State.FULLY_SPENT);
+        }
+    }
+
+    void markReclaimQueued(int row) {
+        setFlag(row, RECLAIM_QUEUED);
+        queuedReclaimCount++;
+    }
+
+    void markSpendNotes(int row) {
+        setFlag(row, HAS_SPEND_NOTES);
+    }
+
+    /** Moves a live lock to the history index and returns its unspent amount. */
+    long close(LockEntry entry, LockStatus.State finalState) {
+        int row = entry.row();
+        historyIndex.put(HistoryIndex.Kind.CLOSED_LOCK, getId(row), entry.toClosed(finalState));
+        rowsById.remove(definitions.get(row, ID), row);
+        unlinkFromOwner(row);
+        fragmentedRanges.remove(row);
+        queuedReclaimCount -= isReclaimQueued(row) ? 1 : 0;
+        for (int column = 0; column < STATE_COLUMNS; column++) {
+            states.set(row, column, 0);
+        }
+        setLinks(row, RowIndex.NO_ROW, firstFreeRow);
+        firstFreeRow = row;
+        liveCount--;
+        long unspentAmount = entry.amount() - entry.spentRanges().getTotalLength();
+        unspentTotal -= unspentAmount;
+        return unspentAmount;
+    }
+
+    List<LongTable> getTables() {
+        return List.of(definitions, states);
+    }
+
+    void save(ByteWriter writer) {
+        writer.writeVarint(rowCount)
+                .writeInt(firstFreeRow)
+                .writeVarint(unspentTotal)
+                .writeVarint(fragmentedRanges.size());
+        fragmentedRanges
+                .int2ObjectEntrySet()
+                .fastForEach(entry -> writer.writeVarint(entry.getIntKey()).write(entry.getValue()));
+    }
+
+    /** Requires that the tables are restored, and rebuilds the indexes from them. */
+    void restore(ByteReader reader) {
+        rowCount = SnapshotParts.readInt(reader);
+        firstFreeRow = reader.readInt();
+        unspentTotal = reader.readVarint();
+        int fragmentedCount = SnapshotParts.readInt(reader);
+        // Without its final capacity, the map would receive its keys in hash order and degrade to quadratic time.
+        fragmentedRanges.ensureCapacity(fragmentedCount);
+        for (int index = 0; index < fragmentedCount; index++) {
+            fragmentedRanges.put(SnapshotParts.readInt(reader), IntervalSet.readFrom(reader));
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (hasFlag(row, LIVE)) {
+                liveCount++;
+                queuedReclaimCount += isReclaimQueued(row) ? 1 : 0;
+                rowsById.add(definitions.get(row, ID), row);
+                if (getPreviousRow(row) == RowIndex.NO_ROW) {
+                    firstRowsByOwner.add(definitions.get(row, OWNER), row);
+                }
+            }
+        }
+    }
+
+    private IntervalSet getSpentRanges(int row) {
+        long spentPrefix = states.get(row, SPENT_PREFIX);
+        if (spentPrefix == FRAGMENTED) {
+            return fragmentedRanges.get(row);
+        }
+        return spentPrefix == 0 ? IntervalSet.EMPTY : IntervalSet.EMPTY.add(0, spentPrefix);
+    }
+
+    /** Inserts the row in second position, which leaves the owner index unchanged. */
+    private void linkToOwner(int row, PublicKey owner) {
+        int firstRow = findFirstRow(owner);
+        if (firstRow == RowIndex.NO_ROW) {
+            setLinks(row, RowIndex.NO_ROW, RowIndex.NO_ROW);
+            firstRowsByOwner.add(owner.point().word0(), row);
+            return;
+        }
+        int nextRow = getNextRow(firstRow);
+        setLinks(row, firstRow, nextRow);
+        setLinks(firstRow, RowIndex.NO_ROW, row);
+        if (nextRow != RowIndex.NO_ROW) {
+            setLinks(nextRow, row, getNextRow(nextRow));
+        }
+    }
+
+    private void unlinkFromOwner(int row) {
+        int previousRow = getPreviousRow(row);
+        int nextRow = getNextRow(row);
+        if (nextRow != RowIndex.NO_ROW) {
+            setLinks(nextRow, previousRow, getNextRow(nextRow));
+        }
+        if (previousRow != RowIndex.NO_ROW) {
+            setLinks(previousRow, getPreviousRow(previousRow), nextRow);
+            return;
+        }
+        firstRowsByOwner.remove(definitions.get(row, OWNER), row);
+        if (nextRow != RowIndex.NO_ROW) {
+            firstRowsByOwner.add(definitions.get(row, OWNER), nextRow);
+        }
+    }
+
+    private int getPreviousRow(int row) {
+        return (int) (states.get(row, LINKS) >> 32);
+    }
+
+    private void setLinks(int row, int previousRow, int nextRow) {
+        states.set(row, LINKS, (long) previousRow << 32 | Integer.toUnsignedLong(nextRow));
+    }
+
+    private boolean hasFlag(int row, int flag) {
+        return (states.get(row, HEIGHT_AND_FLAGS) & flag) != 0;
+    }
+
+    private void setFlag(int row, int flag) {
+        states.set(row, HEIGHT_AND_FLAGS, states.get(row, HEIGHT_AND_FLAGS) | flag);
+    }
+}

@@ -1,0 +1,207 @@
+package org.signonce.ledger.state;
+
+import java.util.function.Supplier;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.store.HistoryIndex;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** Authorizes and applies signed operations, each at most once. */
+final class OperationRunner {
+    private final NetworkParameters parameters;
+    private final long maxIssuedTotal;
+    private final HistoryIndex historyIndex;
+    private final OpenBatch batch;
+    private final Accounts accounts;
+    private final LockTable locks;
+    private final ReclaimQueue reclaims;
+    private final Bonds bonds;
+    private final RegistryReplica registry;
+    private final Reversals reversals;
+    private long issuedTotal;
+
+    OperationRunner(LedgerRouting routing, PartitionData data) {
+        parameters = routing.directory().parameters();
+        // Limiting each partition's share keeps every sum of balances within a long.
+        maxIssuedTotal = Long.MAX_VALUE / 2 / routing.getPartitionCount();
+        historyIndex = data.historyIndex();
+        batch = data.batch();
+        accounts = data.accounts();
+        locks = data.locks();
+        reclaims = data.reclaims();
+        bonds = data.bonds();
+        registry = data.registry();
+        reversals = new Reversals(data.spends(), registry, batch);
+    }
+
+    long getIssuedTotal() {
+        return issuedTotal;
+    }
+
+    Decision run(SignedOperation signed) {
+        PublicKey signer = signed.signer();
+        return switch (signed.operation()) {
+            // These two are idempotent by their subject, so their IDs need no record.
+            case Operation.Reclaim reclaim -> queueReclaim(signer, reclaim);
+            case Operation.Reverse reverse -> reversals.reverse(signer, reverse.spend());
+            // A refused debit is recorded, or anyone could replay it once the account has the funds.
+            case Operation.Transfer transfer ->
+                runOnce(signed, /* recordsRefusal= */ true, () -> transfer(signed, transfer));
+            case Operation.FundLocks funding ->
+                runOnce(signed, /* recordsRefusal= */ true, () -> fundLocks(signed, funding));
+            case Operation.PostBond posting ->
+                runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
+            case Operation.Refund refund ->
+                runOnce(signed, /* recordsRefusal= */ false, () -> reversals.refund(signed, refund));
+            case Operation.RegisterReversalKey _ ->
+                runOnce(
+                        signed,
+                        /* recordsRefusal= */ false,
+                        () -> {
+                            batch.broadcast(new Credit.Registration(signer, signed.operation()));
+                            return Outcome.APPLIED;
+                        });
+            case Operation.Issue issue -> runAsIssuer(signed, () -> issue(signed, issue));
+            case Operation.ReleaseBond release -> runAsIssuer(signed, () -> releaseBond(signed, release.operator()));
+            case Operation.RegisterOperator registration ->
+                runAsIssuer(signed, () -> registerOperator(signed, registration.operator()));
+            case Operation.RegisterCommittee registration ->
+                runAsIssuer(signed, () -> registerCommittee(signed, registration.committee()));
+            case Operation.RetireCommittee retirement ->
+                runAsIssuer(signed, () -> retireCommittee(signed, retirement.committeeId()));
+        };
+    }
+
+    void save(ByteWriter writer) {
+        writer.writeVarint(issuedTotal);
+    }
+
+    void restore(ByteReader reader) {
+        issuedTotal = reader.readVarint();
+    }
+
+    private Decision runOnce(SignedOperation signed, boolean recordsRefusal, Supplier<Outcome> action) {
+        Decision decision = historyIndex.find(HistoryIndex.Kind.OPERATION, signed.id(), Decision::readFrom);
+        if (decision == null) {
+            decision = batch.decide(action.get());
+            if (recordsRefusal || !decision.outcome().isRefusal()) {
+                historyIndex.put(HistoryIndex.Kind.OPERATION, signed.id(), decision);
+            }
+        }
+        return decision;
+    }
+
+    private Decision runAsIssuer(SignedOperation signed, Supplier<Outcome> action) {
+        return signed.signer().equals(parameters.issuerKey())
+                ? runOnce(signed, /* recordsRefusal= */ false, action)
+                : batch.decide(Outcome.UNAUTHORIZED);
+    }
+
+    private Outcome issue(SignedOperation signed, Operation.Issue issue) {
+        if (issue.amount() > maxIssuedTotal - issuedTotal) {
+            return Outcome.LIMIT_EXCEEDED;
+        }
+        issuedTotal += issue.amount();
+        batch.addEntry(Entries.encodeIssue(signed.id(), issue.account(), issue.amount()));
+        accounts.credit(issue.account(), issue.amount());
+        return Outcome.APPLIED;
+    }
+
+    private Outcome transfer(SignedOperation signed, Operation.Transfer transfer) {
+        if (!accounts.tryDebit(signed.signer(), transfer.amount())) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        batch.addEntry(Entries.encodeTransfer(signed.id(), signed.signer(), transfer.payee(), transfer.amount()));
+        batch.creditAccount(transfer.payee(), transfer.amount());
+        return Outcome.APPLIED;
+    }
+
+    private Outcome fundLocks(SignedOperation signed, Operation.FundLocks funding) {
+        if (!funding.orders().stream().allMatch(order -> registry.permitsTerms(order.terms(), batch.getTimeMillis()))) {
+            return Outcome.INVALID_TERMS;
+        }
+        long amount = funding.getTotalAmount();
+        if (!accounts.tryDebit(signed.signer(), amount)) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        batch.addEntry(Entries.encodeFunding(
+                signed.id(), signed.signer(), amount, funding.orders().size()));
+        signed.getFundedLocks(parameters.networkId()).forEach(batch::createLock);
+        return Outcome.APPLIED;
+    }
+
+    private Decision queueReclaim(PublicKey signer, Operation.Reclaim reclaim) {
+        LockEntry lock = locks.find(reclaim.lockId());
+        if (lock == null) {
+            return batch.decide(Outcome.UNKNOWN_LOCK);
+        }
+        if (!lock.terms().owner().equals(signer)) {
+            return batch.decide(Outcome.UNAUTHORIZED);
+        }
+        if (lock.state() == LockStatus.State.OPEN) {
+            reclaims.add(lock);
+        }
+        return new Decision(Outcome.APPLIED, lock.isLive() ? reclaims.getReclaimHeight(lock) : batch.getHeight());
+    }
+
+    private Outcome postBond(SignedOperation signed, Operation.PostBond posting) {
+        if (!registry.isOperator(posting.operator())) {
+            return Outcome.UNKNOWN_OPERATOR;
+        }
+        if (!accounts.tryDebit(signed.signer(), posting.amount())) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        batch.addEntry(Entries.encodeBondPosting(signed.id(), signed.signer(), posting.operator(), posting.amount()));
+        batch.sendToBonds(new Credit.ToBond(posting.operator(), posting.amount()));
+        return Outcome.APPLIED;
+    }
+
+    private Outcome releaseBond(SignedOperation signed, PublicKey operator) {
+        if (!registry.isOperator(operator)) {
+            return Outcome.UNKNOWN_OPERATOR;
+        }
+        if (registry.isConvicted(operator) || registry.isInActiveCommittee(operator)) {
+            return Outcome.BOND_FROZEN;
+        }
+        bonds.release(signed.id(), operator);
+        return Outcome.APPLIED;
+    }
+
+    private Outcome registerOperator(SignedOperation signed, OperatorRecord operator) {
+        return registry.isOperator(operator.key()) || registry.isOrganizationTaken(operator.organization())
+                ? Outcome.ALREADY_REGISTERED
+                : updateRegistry(signed);
+    }
+
+    private Outcome registerCommittee(SignedOperation signed, Committee committee) {
+        if (registry.getCommitteesById().containsKey(committee.id())) {
+            return Outcome.ALREADY_REGISTERED;
+        }
+        return committee.operators().stream().allMatch(registry::isOperator)
+                ? updateRegistry(signed)
+                : Outcome.UNKNOWN_OPERATOR;
+    }
+
+    private Outcome retireCommittee(SignedOperation signed, int committeeId) {
+        return registry.getCommitteesById().containsKey(committeeId)
+                ? updateRegistry(signed)
+                : Outcome.UNKNOWN_COMMITTEE;
+    }
+
+    /** Updates this partition's copy at once, so that later operations of the same batch can build on it. */
+    private Outcome updateRegistry(SignedOperation signed) {
+        Credit.Registration registration = new Credit.Registration(signed.signer(), signed.operation());
+        registry.apply(registration);
+        batch.broadcast(registration);
+        return Outcome.APPLIED;
+    }
+}

@@ -1,0 +1,73 @@
+package org.signonce.ledger.state;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistoryIndex;
+import org.signonce.ledger.store.LongTable;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.NetworkId;
+
+/** The tables of one partition, which its commands change and its queries read. */
+record PartitionData(
+        HistoryIndex historyIndex,
+        OpenBatch batch,
+        BatchArchive archive,
+        RegistryReplica registry,
+        Accounts accounts,
+        LockTable locks,
+        SpendBook spends,
+        ReclaimQueue reclaims,
+        Bonds bonds,
+        EvidenceFeed evidenceFeed) {
+    static PartitionData create(PartitionState.Setup setup, HistoryFile history) {
+        NetworkParameters parameters = setup.routing().directory().parameters();
+        NetworkId networkId = parameters.networkId();
+        HistoryIndex historyIndex = new HistoryIndex(networkId, history, setup.indexBucketCount(), setup.hashSeed());
+        OpenBatch batch = new OpenBatch(setup.routing(), history);
+        RegistryReplica registry = new RegistryReplica();
+        LockTable locks = new LockTable(historyIndex, setup.hashSeed());
+        return new PartitionData(
+                historyIndex,
+                batch,
+                new BatchArchive(parameters, setup.partition(), setup.ledgerKey(), history),
+                registry,
+                new Accounts(batch, setup.hashSeed()),
+                locks,
+                new SpendBook(locks, new SpendHistory(networkId, history), historyIndex),
+                new ReclaimQueue(parameters, locks, batch),
+                new Bonds(batch),
+                new EvidenceFeed(networkId, history, historyIndex, registry, batch));
+    }
+
+    List<LongTable> getTables() {
+        return Stream.concat(Stream.of(historyIndex.getTable(), accounts.getTable()), locks.getTables().stream())
+                .toList();
+    }
+
+    void save(ByteWriter writer) {
+        historyIndex.save(writer);
+        batch.save(writer);
+        archive.save(writer);
+        registry.save(writer);
+        accounts.save(writer);
+        locks.save(writer);
+        reclaims.save(writer);
+        bonds.save(writer);
+        evidenceFeed.save(writer);
+    }
+
+    void restore(ByteReader reader) {
+        historyIndex.restore(reader);
+        batch.restore(reader);
+        archive.restore(reader);
+        registry.restore(reader);
+        accounts.restore(reader);
+        locks.restore(reader);
+        reclaims.restore(reader);
+        bonds.restore(reader);
+        evidenceFeed.restore(reader);
+    }
+}

@@ -1,0 +1,212 @@
+package org.signonce.ledger.state;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.LongTable;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.PartitionSummary;
+import org.signonce.protocol.api.ledger.Totals;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+
+/**
+ * The deterministic state machine of one ledger partition.
+ *
+ * <p>Operations go to the open batch. {@code CloseBatch} turns it into the closed batch, which then receives {@code
+ * ApplyCredits} commands, {@code FinishBatch} and {@code SealBatch}, in this order, while the next batch is already open.
+ */
+public final class PartitionState {
+    /** Neither {@code indexBucketCount} nor {@code hashSeed} affects any decision. */
+    public record Setup(
+            LedgerRouting routing, int partition, SigningKey ledgerKey, int indexBucketCount, long hashSeed) {}
+
+    /** @param hasChanged false if the command had no effect, so that it need not be logged */
+    public record Result(List<Decision> decisions, boolean hasChanged) {}
+
+    private final Setup setup;
+    private final NetworkParameters parameters;
+    private final HistoryFile history;
+    private final PartitionData data;
+    private final Settlement settlement;
+    private final OperationRunner operationRunner;
+    private final PartitionView view;
+    private @Nullable ClosedBatch closedBatch;
+
+    /** @param commandReader returns the encoded command at a log position */
+    public PartitionState(Setup setup, HistoryFile history, LongFunction<byte[]> commandReader) {
+        this.setup = setup;
+        this.parameters = setup.routing().directory().parameters();
+        this.history = history;
+        data = PartitionData.create(setup, history);
+        settlement = new Settlement(
+                parameters.networkId(),
+                data.spends(),
+                data.registry(),
+                data.evidenceFeed(),
+                data.batch(),
+                commandReader);
+        operationRunner = new OperationRunner(setup.routing(), data);
+        view = new PartitionView(data, settlement);
+    }
+
+    public PartitionView getView() {
+        return view;
+    }
+
+    public long getClosedHeight() {
+        return data.batch().getHeight() - 1;
+    }
+
+    public ClosedBatch getClosedBatch() {
+        return Objects.requireNonNull(closedBatch, "no batch has closed yet");
+    }
+
+    public boolean hasDueReclaims() {
+        return data.reclaims().hasDueReclaims();
+    }
+
+    /** Applies {@code command}, which the caller logs at {@code logPosition} if the result says that it has to. */
+    public Result apply(Command command, long logPosition) {
+        long initialHistoryBytes = history.getSizeBytes();
+        int initialReclaimCount = data.locks().getQueuedReclaimCount();
+        List<Decision> decisions = switch (command) {
+            case Command.SettleCertificates certificates -> settlement.settle(certificates, logPosition);
+            case Command.RunOperations run ->
+                run.operations().stream().map(operationRunner::run).toList();
+            case Command.RecordEvidence(Evidence evidence) ->
+                List.of(data.evidenceFeed().publish(evidence));
+            default -> {
+                applyBatchCommand(command, logPosition);
+                yield null;
+            }
+        };
+        data.batch().flushEntries();
+        if (decisions == null) {
+            return new Result(List.of(), true);
+        }
+        // Every effect of a submission either writes to the history file or queues a reclaim.
+        return new Result(
+                decisions,
+                history.getSizeBytes() != initialHistoryBytes
+                        || data.locks().getQueuedReclaimCount() != initialReclaimCount);
+    }
+
+    /** Returns the large tables, which a snapshot stores apart from what {@link #save} writes. */
+    public List<LongTable> getTables() {
+        return data.getTables();
+    }
+
+    /** Requires that the last command was {@code CloseBatch}, after which no running hash is partly fed. */
+    public void save(ByteWriter writer) {
+        data.save(writer);
+        settlement.save(writer);
+        operationRunner.save(writer);
+        getClosedBatch().save(writer);
+    }
+
+    /** Requires that no command has been applied and that the tables are restored. */
+    public void restore(ByteReader reader) {
+        data.restore(reader);
+        settlement.restore(reader);
+        operationRunner.restore(reader);
+        closedBatch = ClosedBatch.restore(reader, history);
+    }
+
+    private void applyBatchCommand(Command command, long logPosition) {
+        switch (command) {
+            case Command.Genesis genesis -> initialize(genesis);
+            case Command.RunReclaims _ -> data.reclaims().runStep();
+            case Command.CloseBatch close -> closeBatch(close);
+            case Command.ApplyCredits page -> applyCredits(page, logPosition);
+            case Command.FinishBatch _ -> getClosedBatch().finish();
+            case Command.SealBatch seal -> sealBatch(seal.summaries());
+            default -> throw new IllegalArgumentException("not a batch command: " + command);
+        }
+    }
+
+    private void initialize(Command.Genesis genesis) {
+        NetworkDirectory directory = setup.routing().directory();
+        Command.Genesis.of(directory, setup.partition()).requireSameLayout(genesis);
+        data.registry().initialize(genesis.operators(), directory.committees());
+        data.archive().append(List.of(), List.of(), new LongArrayList());
+    }
+
+    private void closeBatch(Command.CloseBatch close) {
+        if (close.height() != data.batch().getHeight()
+                || close.height() != data.archive().getSealedHeight() + 1
+                || hasDueReclaims()) {
+            throw new IllegalStateException("cannot close height=%d: openHeight=%d, sealedHeight=%d, hasDueReclaims=%b"
+                    .formatted(
+                            close.height(),
+                            data.batch().getHeight(),
+                            data.archive().getSealedHeight(),
+                            hasDueReclaims()));
+        }
+        data.bonds().payDueClaims(close.claimWindowMillis());
+        OpenBatch.Closure closure = data.batch().close();
+        // The constructor of Totals checks that value is conserved.
+        Totals totals = new Totals(
+                operationRunner.getIssuedTotal(),
+                data.accounts().getBalanceTotal(),
+                data.locks().getUnspentTotal(),
+                data.bonds().getTotal(),
+                data.batch().getNetSent());
+        closedBatch = new ClosedBatch(parameters.networkId(), history, closure, totals);
+    }
+
+    private void applyCredits(Command.ApplyCredits page, long logPosition) {
+        ClosedBatch batch = getClosedBatch();
+        batch.recordPage(page, logPosition);
+        ByteReader reader = new ByteReader(parameters.networkId(), page.entries());
+        while (reader.getRemaining() > 0) {
+            // The length prefix serves readers of the export; credits are self-delimiting.
+            reader.readVarint();
+            Credit credit = Credit.readFrom(reader);
+            batch.addToTotals(credit);
+            data.batch().recordReceived(credit);
+            applyCredit(credit, batch);
+        }
+    }
+
+    private void applyCredit(Credit credit, ClosedBatch batch) {
+        switch (credit) {
+            case Credit.ToAccount(PublicKey account, long amount) ->
+                data.accounts().credit(account, amount);
+            case Credit.NewLock(Lock lock) -> {
+                Hash lockId = lock.computeId(parameters.networkId());
+                data.locks()
+                        .add(lockId, lock, getClosedHeight(), batch.addLeaf(new LockLeaf(lockId, lock.fundingId())));
+            }
+            case Credit.ToBond(PublicKey operator, long amount) -> data.bonds().add(operator, amount);
+            case Credit.RefundRequest request -> data.accounts().addDebt(request);
+            case Credit.Claim claim -> data.bonds().addClaim(claim, parameters.getBatchTimeMillis(getClosedHeight()));
+            case Credit.ClaimCancellation(Hash spendId) -> data.bonds().cancelClaim(spendId);
+            case Credit.Conviction(Evidence evidence) -> data.registry().convict(evidence);
+            case Credit.Registration registration -> data.registry().apply(registration);
+        }
+    }
+
+    private void sealBatch(List<PartitionSummary> summaries) {
+        ClosedBatch batch = getClosedBatch();
+        long netSent = summaries.stream()
+                .mapToLong(summary -> summary.totals().netSent())
+                .sum();
+        if (!summaries.get(setup.partition()).equals(batch.getSummary()) || netSent != 0) {
+            throw new IllegalStateException("cannot seal height=%d: netSent=%d, own summary=%s, summaries=%s"
+                    .formatted(getClosedHeight(), netSent, batch.getSummary(), summaries));
+        }
+        data.archive().append(summaries, batch.getLeafPages(), batch.getBlockPointers());
+    }
+}

@@ -1,0 +1,120 @@
+package org.signonce.ledger.state;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** One partition's copy of the operators, committees, convictions and reversal keys. Every update is idempotent. */
+public final class RegistryReplica {
+    private final Set<PublicKey> genesisOperators = new LinkedHashSet<>();
+    private final Map<PublicKey, OperatorRecord> joinedOperators = new LinkedHashMap<>();
+    private final Set<Integer> retiredCommitteeIds = new TreeSet<>();
+    private final Map<PublicKey, Evidence> convictions = new LinkedHashMap<>();
+    private final Map<PublicKey, PublicKey> reversalKeysByAccount = new LinkedHashMap<>();
+    private Map<Integer, Committee> committeesById = Map.of();
+
+    /** Returns an immutable map, which worker threads may read. */
+    public Map<Integer, Committee> getCommitteesById() {
+        return committeesById;
+    }
+
+    public Registry describe() {
+        return new Registry(
+                List.copyOf(committeesById.values()),
+                List.copyOf(retiredCommitteeIds),
+                List.copyOf(joinedOperators.values()),
+                List.copyOf(convictions.values()));
+    }
+
+    void initialize(List<PublicKey> operators, List<Committee> committees) {
+        genesisOperators.addAll(operators);
+        for (Committee committee : committees) {
+            genesisOperators.addAll(committee.operators());
+            addCommittee(committee);
+        }
+    }
+
+    boolean isOperator(PublicKey key) {
+        return genesisOperators.contains(key) || joinedOperators.containsKey(key);
+    }
+
+    boolean isOrganizationTaken(String organization) {
+        return joinedOperators.values().stream()
+                .anyMatch(operator -> operator.organization().equals(organization));
+    }
+
+    boolean isConvicted(PublicKey operator) {
+        return convictions.containsKey(operator);
+    }
+
+    boolean isInActiveCommittee(PublicKey operator) {
+        return committeesById.values().stream()
+                .anyMatch(committee -> !retiredCommitteeIds.contains(committee.id())
+                        && committee.operators().contains(operator));
+    }
+
+    /** Returns whether a batch with time {@code nowMillis} may create a lock with {@code terms}. */
+    boolean permitsTerms(LockTerms terms, long nowMillis) {
+        return terms.fallbackTimeMillis() > nowMillis
+                && committeesById.containsKey(terms.committeeId())
+                && !retiredCommitteeIds.contains(terms.committeeId());
+    }
+
+    @Nullable
+    PublicKey findReversalKey(PublicKey account) {
+        return reversalKeysByAccount.get(account);
+    }
+
+    /** Returns whether the operator was not convicted before. */
+    boolean convict(Evidence evidence) {
+        return convictions.putIfAbsent(evidence.operator(), evidence) == null;
+    }
+
+    void apply(Credit.Registration registration) {
+        switch (registration.operation()) {
+            case Operation.RegisterReversalKey(PublicKey key) -> reversalKeysByAccount.put(registration.signer(), key);
+            case Operation.RegisterOperator(OperatorRecord operator) -> joinedOperators.put(operator.key(), operator);
+            case Operation.RegisterCommittee(Committee committee) -> addCommittee(committee);
+            case Operation.RetireCommittee(int committeeId) -> retiredCommitteeIds.add(committeeId);
+            default -> throw new IllegalArgumentException("not a registry operation: " + registration.operation());
+        }
+    }
+
+    void save(ByteWriter writer) {
+        writer.write(describe()).writeList(List.copyOf(genesisOperators)).writeVarint(reversalKeysByAccount.size());
+        reversalKeysByAccount.forEach((account, key) -> writer.write(account).write(key));
+    }
+
+    void restore(ByteReader reader) {
+        Registry registry = Registry.readFrom(reader);
+        registry.committees().forEach(this::addCommittee);
+        retiredCommitteeIds.addAll(registry.retiredCommitteeIds());
+        registry.joinedOperators().forEach(operator -> joinedOperators.put(operator.key(), operator));
+        registry.convictions().forEach(evidence -> convictions.put(evidence.operator(), evidence));
+        genesisOperators.addAll(SnapshotParts.readAll(reader, PublicKey::readFrom));
+        SnapshotParts.readEach(
+                reader, () -> reversalKeysByAccount.put(PublicKey.readFrom(reader), PublicKey.readFrom(reader)));
+    }
+
+    private void addCommittee(Committee committee) {
+        Map<Integer, Committee> extended = new TreeMap<>(committeesById);
+        extended.put(committee.id(), committee);
+        committeesById = Collections.unmodifiableMap(extended);
+    }
+}

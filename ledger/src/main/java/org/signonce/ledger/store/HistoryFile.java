@@ -1,0 +1,150 @@
+package org.signonce.ledger.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.signonce.runtime.storage.Disk;
+import org.signonce.runtime.storage.DiskFile;
+import org.signonce.runtime.storage.IoQueue;
+
+/**
+ * An append-only file of checksummed blobs, addressed by pointer. It holds the state that would otherwise make memory
+ * grow with the number of transfers. All of it is derived from the log, so only a snapshot needs it to be durable.
+ *
+ * <p>Reads and writes block the event loop. Writes go to the page cache, and settling a spend without a conflict reads
+ * nothing.
+ */
+public final class HistoryFile {
+    /** No blob has this pointer. */
+    public static final long NULL_POINTER = 0;
+
+    private static final String FILE_NAME = "ledger-history";
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final int READ_AHEAD_BYTES = 256;
+
+    /** Regular syncs keep the writeback of this file from delaying the fsyncs of the log. */
+    private static final int SYNC_INTERVAL_BYTES = 8 << 20;
+
+    private final Disk disk;
+    private final DiskFile file;
+    private final IoQueue ioQueue;
+    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    private long writtenBytes;
+    private long syncRequestedBytes;
+
+    public HistoryFile(Disk disk, IoQueue ioQueue) {
+        this.disk = disk;
+        this.ioQueue = ioQueue;
+        try {
+            file = disk.open(FILE_NAME);
+        } catch (IOException exception) {
+            throw createFailure("open", exception);
+        }
+    }
+
+    /** Discards everything from {@code sizeBytes} on. Returns false, and discards nothing, if the file is shorter. */
+    public boolean truncate(long sizeBytes) {
+        try {
+            if (file.getSize() < sizeBytes) {
+                return false;
+            }
+            file.truncate(sizeBytes);
+        } catch (IOException exception) {
+            throw createFailure("truncate", exception);
+        }
+        buffer.clear();
+        writtenBytes = sizeBytes;
+        syncRequestedBytes = sizeBytes;
+        return true;
+    }
+
+    public long getSizeBytes() {
+        return writtenBytes + buffer.position();
+    }
+
+    /** Appends {@code blob} and returns its pointer. */
+    public long append(byte[] blob) {
+        long pointer = getSizeBytes() + 1;
+        int framedBytes = HEADER_BYTES + blob.length;
+        if (framedBytes > buffer.remaining()) {
+            flush(buffer);
+        }
+        boolean isOversized = framedBytes > BUFFER_BYTES;
+        ByteBuffer target = isOversized ? ByteBuffer.allocate(framedBytes) : buffer;
+        target.putInt(blob.length).putInt(computeChecksum(blob)).put(blob);
+        if (isOversized) {
+            flush(target);
+        }
+        return pointer;
+    }
+
+    public byte[] read(long pointer) {
+        long offset = pointer - 1;
+        if (offset >= writtenBytes) {
+            int start = (int) (offset - writtenBytes) + HEADER_BYTES;
+            return Arrays.copyOfRange(buffer.array(), start, start + buffer.getInt(start - HEADER_BYTES));
+        }
+        ByteBuffer head = ByteBuffer.wrap(readBytes(offset, READ_AHEAD_BYTES));
+        int length = head.getInt(0);
+        if (length >= 0 && offset + HEADER_BYTES + length <= writtenBytes) {
+            byte[] blob = length <= READ_AHEAD_BYTES - HEADER_BYTES
+                    ? Arrays.copyOfRange(head.array(), HEADER_BYTES, HEADER_BYTES + length)
+                    : readBytes(offset + HEADER_BYTES, length);
+            if (computeChecksum(blob) == head.getInt(Integer.BYTES)) {
+                return blob;
+            }
+        }
+        throw new IllegalStateException(
+                "%s is corrupt at offset=%d; delete the file to rebuild it from the log".formatted(FILE_NAME, offset));
+    }
+
+    /** Runs {@code onDurable} when every blob appended so far is durable. */
+    public void sync(Runnable onDurable) {
+        flush(buffer);
+        ioQueue.run(
+                () -> {
+                    file.sync();
+                    disk.syncDirectory();
+                },
+                onDurable);
+    }
+
+    private void flush(ByteBuffer source) {
+        int length = source.position();
+        try {
+            file.write(writtenBytes, source.flip());
+        } catch (IOException exception) {
+            throw createFailure("write", exception);
+        }
+        source.clear();
+        writtenBytes += length;
+        if (writtenBytes - syncRequestedBytes >= SYNC_INTERVAL_BYTES) {
+            syncRequestedBytes = writtenBytes;
+            ioQueue.run(file::sync, () -> {});
+        }
+    }
+
+    private byte[] readBytes(long offset, int length) {
+        ByteBuffer target = ByteBuffer.allocate(length);
+        try {
+            file.read(offset, target);
+        } catch (IOException exception) {
+            throw createFailure("read", exception);
+        }
+        return target.array();
+    }
+
+    private static int computeChecksum(byte[] blob) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(blob);
+        // The complement makes a zero-filled region fail the check.
+        return ~(int) checksum.getValue();
+    }
+
+    private static UncheckedIOException createFailure(String action, IOException cause) {
+        return new UncheckedIOException("cannot %s %s".formatted(action, FILE_NAME), cause);
+    }
+}
