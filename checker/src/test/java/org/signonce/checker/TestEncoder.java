@@ -24,7 +24,7 @@ final class TestEncoder {
                 case Key key -> output.writeBytes(key.encode());
                 case Number number -> {
                     ByteBuffer varint = Wire.encodeVarint(number.longValue());
-                    output.write(varint.array(), 0, varint.limit());
+                    output.write(varint.array(), varint.arrayOffset(), varint.limit());
                 }
                 default -> throw new IllegalArgumentException("cannot encode " + field);
             }
