@@ -1,0 +1,235 @@
+package org.signonce.client.receiver;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Turns payments into certificates, trusting no guarantor: it verifies the lock proofs, the owner's signature and every
+ * vote itself, keeps an upper bound on ledger time, and streams all votes to the watchtowers. Neither the ledger nor a
+ * watchtower is on the payment path. The caller stores each certificate durably and submits it to the ledger.
+ *
+ * <p>Used on the environment's event loop.
+ */
+public final class Receiver {
+    /** Calls outlast short deadlines, so that late votes still reach the watchtowers. */
+    private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Comparator<CertificateRequest> BY_PARTITION_KEY =
+            Comparator.comparingLong(request -> request.getPayment().spend().partitionKey());
+
+    private final Environment environment;
+    private final NetworkDirectory directory;
+    private final SpendValidator validator;
+    private final LedgerTimeBound timeBound;
+    private final TimeBoundPoller timePoller;
+    private final CommitteeRegistry registry;
+    private final GuarantorClient guarantors;
+    private final WatchtowerClient watchtowers;
+    private final VoteRound.Context roundContext;
+
+    /** The time rule at one instant. */
+    @FunctionalInterface
+    public interface TimeCheck {
+        /** Returns null if {@code payment} may be accepted at that instant. */
+        @Nullable
+        RefusalCode checkPayment(Payment payment);
+    }
+
+    public Receiver(Environment environment, NetworkDirectory directory, ReceiverOptions options) {
+        this.environment = environment;
+        this.directory = directory;
+        this.validator = new SpendValidator(directory.parameters());
+        this.guarantors = new GuarantorClient(environment, directory);
+        this.watchtowers = new WatchtowerClient(environment, directory);
+        LedgerClient ledger = new LedgerClient(environment, directory, Duration.ZERO);
+        this.timeBound = new LedgerTimeBound(environment);
+        this.timePoller = new TimeBoundPoller(environment, directory, ledger, options.trustedGateways(), timeBound);
+        this.registry = new CommitteeRegistry(environment, directory, ledger, this::addOperator);
+        Metrics metrics = environment.getMetrics();
+        this.roundContext = new VoteRound.Context(
+                environment,
+                guarantors,
+                new OperatorSelector(environment, options),
+                registry,
+                new VoteReporter(directory, watchtowers),
+                metrics.getCounter("signonce_receiver_requested_votes_total", "Votes requested from operators."),
+                metrics.getCounter("signonce_receiver_invalid_votes_total", "Votes with an invalid signature."),
+                metrics.getCounter("signonce_receiver_hedged_rounds_total", "Batches that outlasted the hedge delay."));
+    }
+
+    /** Starts following the ledger's time and registry and the watchtowers' convictions. */
+    public void start() {
+        timePoller.startPolling();
+        registry.startPolling();
+        watchtowers.subscribeToConvictions(registry::addConviction);
+    }
+
+    /** Connects to the operators of {@code committee}, so that its first payment need not. */
+    public void connectToCommittee(Committee committee) {
+        committee.operators().forEach(guarantors::prefetch);
+    }
+
+    public LedgerTimeBound getTimeBound() {
+        return timeBound;
+    }
+
+    public CommitteeRegistry getRegistry() {
+        return registry;
+    }
+
+    /** Returns null if the committee is known. The refusal is retryable while the ledger cannot be asked. */
+    public @Nullable RefusalCode checkCommittee(int committeeId) {
+        if (registry.findCommittee(committeeId) != null) {
+            return null;
+        }
+        return registry.isCurrent() ? RefusalCode.UNKNOWN_COMMITTEE : RefusalCode.UNAVAILABLE;
+    }
+
+    /**
+     * Returns the rule for this instant: the time bound, the accept margin and {@code backlogAgeMillis} must together
+     * stay below every input's fallback time. Check before collecting votes, and again at the moment of acceptance.
+     *
+     * @param backlogAgeMillis how long the caller's oldest certificate has waited for the ledger's receipt
+     */
+    public TimeCheck createTimeCheck(long backlogAgeMillis) {
+        OptionalLong boundMillis = timeBound.getBoundMillis();
+        if (boundMillis.isEmpty()) {
+            return _ -> RefusalCode.NO_TIME_BOUND;
+        }
+        long horizonMillis = boundMillis.getAsLong() + directory.parameters().acceptMarginMillis() + backlogAgeMillis;
+        long wallClockExcessMillis = timeBound.getWallClockExcessMillis();
+        return payment -> {
+            long fallbackTimeMillis = payment.getEarliestFallbackTimeMillis();
+            if (horizonMillis < fallbackTimeMillis) {
+                return null;
+            }
+            if (horizonMillis - wallClockExcessMillis >= fallbackTimeMillis) {
+                return RefusalCode.LOCK_EXPIRED;
+            }
+            // Only a step of the wall clock stands in the way, and a fresh answer will undo it.
+            timePoller.refreshBound();
+            return RefusalCode.NO_TIME_BOUND;
+        };
+    }
+
+    /**
+     * Checks one payment against {@code terms} and the time rule, and collects its certificate. {@code callback}
+     * receives a request that holds either the certificate or a refusal.
+     *
+     * @param backlogAgeMillis as for {@link #createTimeCheck}
+     */
+    public void receivePayment(
+            Payment payment,
+            PaymentTerms terms,
+            LongSupplier backlogAgeMillis,
+            Duration timeout,
+            Consumer<CertificateRequest> callback) {
+        CertificateRequest request = new CertificateRequest(payment, 0);
+        Runnable finish = () -> {
+            RefusalCode refusal = createTimeCheck(backlogAgeMillis.getAsLong()).checkPayment(payment);
+            if (request.getRefusal() == null && refusal != null) {
+                request.refuse(refusal);
+            }
+            callback.accept(request);
+        };
+        RefusalCode refusal = terms.checkSpend(payment.spend());
+        if (refusal == null) {
+            refusal = createTimeCheck(backlogAgeMillis.getAsLong()).checkPayment(payment);
+        }
+        if (refusal == null) {
+            collectCertificates(List.of(request), CollectionPurpose.ACCEPTANCE, timeout, _ -> finish.run());
+        } else {
+            request.refuse(refusal);
+            environment.execute(finish);
+        }
+    }
+
+    /**
+     * Validates a batch of payments of one committee and collects their certificates. Each request is passed to {@code
+     * listener} once, as soon as it is decided, together with the others that were decided by the same answer. The
+     * caller checks the payee, amount, payment ID and time.
+     *
+     * @param timeout how long to wait for an operator; values below two seconds count as two seconds
+     */
+    public <T extends CertificateRequest> void collectCertificates(
+            List<T> batch, CollectionPurpose purpose, Duration timeout, Consumer<List<T>> listener) {
+        Arguments.requireInRange("batch size", batch.size(), 1, CertificateBundle.MAX_CERTIFICATES);
+        int committeeId = batch.getFirst().getPayment().spend().committeeId();
+        if (batch.stream().anyMatch(request -> request.getPayment().spend().committeeId() != committeeId)) {
+            throw new IllegalArgumentException("every payment of a batch must be of committee " + committeeId);
+        }
+        List<T> requests = new ArrayList<>(batch);
+        Duration callTimeout = Collections.max(List.of(timeout, MIN_CALL_TIMEOUT));
+        environment.offload(
+                () -> {
+                    // In key order, the spends of each shard and ledger partition are adjacent in the vote trees.
+                    requests.sort(BY_PARTITION_KEY);
+                    return validator.validatePayments(requests.stream()
+                            .map(CertificateRequest::getPayment)
+                            .toList());
+                },
+                refusals -> startRound(requests, refusals, purpose, callTimeout, listener));
+    }
+
+    private <T extends CertificateRequest> void startRound(
+            List<T> requests,
+            @Nullable RefusalCode[] refusals,
+            CollectionPurpose purpose,
+            Duration callTimeout,
+            Consumer<List<T>> listener) {
+        int committeeId = requests.getFirst().getPayment().spend().committeeId();
+        Committee committee = registry.findCommittee(committeeId);
+        List<T> valid = new ArrayList<>(requests.size());
+        List<T> refused = new ArrayList<>();
+        for (int index = 0; index < refusals.length; index++) {
+            T request = requests.get(index);
+            RefusalCode refusal = refusals[index];
+            if (refusal == null && (committee == null || request.isAbandoned())) {
+                // A valid lock proof shows that the committee exists, even if the registry lags.
+                refusal = RefusalCode.UNAVAILABLE;
+            }
+            if (refusal == null) {
+                valid.add(request);
+            } else {
+                request.refuse(refusal);
+                refused.add(request);
+            }
+        }
+        if (committee != null && !valid.isEmpty()) {
+            new VoteRound<>(roundContext, committee, purpose, valid, callTimeout, listener).start();
+        }
+        if (!refused.isEmpty()) {
+            listener.accept(refused);
+        }
+    }
+
+    private void addOperator(OperatorRecord operator) {
+        environment.getNetwork().trustOrganization(operator.organization(), operator.caCertificate());
+        List<Endpoint> seeds = operator.seedAddresses().stream()
+                .map(address -> Endpoint.of(operator.organization(), address))
+                .toList();
+        guarantors.addOperator(new NetworkDirectory.Operator(operator.organization(), operator.key(), seeds));
+        guarantors.prefetch(operator.key());
+    }
+}

@@ -1,0 +1,24 @@
+package org.signonce.client.receiver;
+
+import java.util.List;
+import org.signonce.protocol.Arguments;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * How a receiver asks for votes.
+ *
+ * @param askAllGuarantors whether every operator is asked at once; otherwise the fastest quorum is asked first
+ * @param minHedgeDelayMillis the least wait for that quorum before the other operators are asked
+ * @param maxHedgeDelayMillis the longest such wait
+ * @param trustedGateways gateways of the same acquirer, whose time bound is used while the ledger is unreachable
+ */
+public record ReceiverOptions(
+        boolean askAllGuarantors, int minHedgeDelayMillis, int maxHedgeDelayMillis, List<Endpoint> trustedGateways) {
+    public static final ReceiverOptions DEFAULTS = new ReceiverOptions(true, 15, 80, List.of());
+
+    public ReceiverOptions {
+        Arguments.requirePositive("minHedgeDelayMillis", minHedgeDelayMillis);
+        Arguments.requireInRange("maxHedgeDelayMillis", maxHedgeDelayMillis, minHedgeDelayMillis, 60_000);
+        trustedGateways = List.copyOf(trustedGateways);
+    }
+}

@@ -1,0 +1,247 @@
+package org.signonce.client.receiver;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Counter;
+
+/**
+ * Collects the votes for one batch of valid payments of one committee.
+ *
+ * <p>It asks the best-ranked quorum first, unless configured to ask everyone. The other operators are asked for a
+ * payment as soon as one operator fails it, and for all undecided payments after the hedge delay. The round goes on
+ * after its decisions, until every call has ended, so that late votes reach the watchtowers.
+ */
+final class VoteRound<T extends CertificateRequest> {
+    /** Votes wait this long for the rest of their round, so that each spend is normally reported once. */
+    private static final Duration REPORT_DELAY = Duration.ofMillis(100);
+
+    private final Context context;
+    private final Committee committee;
+    private final CollectionPurpose purpose;
+    private final List<T> requests;
+    private final Duration callTimeout;
+    private final Consumer<List<T>> listener;
+    /** The number of payments that each member has been asked for and has not answered. */
+    private final int[] outstandingCounts;
+
+    private Cancellable hedgeTimer = Cancellable.NONE;
+    private @Nullable Cancellable reportTimer;
+    private int undecidedCount;
+
+    /** What all rounds of one receiver share. */
+    record Context(
+            Environment environment,
+            GuarantorClient guarantors,
+            OperatorSelector selector,
+            CommitteeRegistry registry,
+            VoteReporter reporter,
+            Counter requestedVotes,
+            Counter invalidVotes,
+            Counter hedgedRounds) {}
+
+    VoteRound(
+            Context context,
+            Committee committee,
+            CollectionPurpose purpose,
+            List<T> requests,
+            Duration callTimeout,
+            Consumer<List<T>> listener) {
+        this.context = context;
+        this.committee = committee;
+        this.purpose = purpose;
+        this.requests = requests;
+        this.callTimeout = callTimeout;
+        this.listener = listener;
+        this.outstandingCounts = new int[committee.size()];
+        this.undecidedCount = requests.size();
+    }
+
+    void start() {
+        QuorumRule rule = createRule();
+        int[] ranking = context.selector.rankMembers(committee, rule.excludedMask());
+        int firstQuorumSize = 0;
+        for (T request : requests) {
+            firstQuorumSize = Math.max(firstQuorumSize, rule.getRequiredVotes(request));
+        }
+        long hedgeDelayMillis = 0;
+        for (int rank = 0; rank < ranking.length && ranking.length >= committee.threshold(); rank++) {
+            PublicKey operator = committee.operators().get(ranking[rank]);
+            if (context.selector.selectOperator(operator, rank < firstQuorumSize)) {
+                askMember(ranking[rank], requests);
+            }
+            if (rank < firstQuorumSize) {
+                hedgeDelayMillis = Math.max(hedgeDelayMillis, context.selector.getHedgeDelayMillis(operator));
+            }
+        }
+        long delayMillis = hedgeDelayMillis;
+        hedgeTimer = context.environment.schedule(Duration.ofMillis(delayMillis), () -> hedge(delayMillis));
+        advance(requests);
+    }
+
+    private void hedge(long delayMillis) {
+        context.hedgedRounds.increment();
+        for (int member = 0; member < committee.size(); member++) {
+            if (outstandingCounts[member] > 0) {
+                // A silent operator gives no sample of its own until its call times out.
+                getStatistics(member).recordLatency(2.0 * delayMillis);
+            }
+        }
+        askOtherMembers(requests);
+        advance(requests);
+    }
+
+    private void askOtherMembers(List<T> candidates) {
+        int excludedMask = createRule().excludedMask();
+        for (int member = 0; member < committee.size(); member++) {
+            int memberBit = 1 << member;
+            List<T> unasked = new ArrayList<>();
+            for (T request : candidates) {
+                if (((request.askedMask | excludedMask) & memberBit) == 0 && !request.isDecided()) {
+                    unasked.add(request);
+                }
+            }
+            askMember(member, unasked);
+        }
+    }
+
+    private void askMember(int member, List<T> candidates) {
+        OperatorSelector.Statistics statistics = getStatistics(member);
+        List<T> asked = new ArrayList<>(candidates.size());
+        List<Payment> payments = new ArrayList<>(candidates.size());
+        for (T request : candidates) {
+            request.askedMask |= 1 << member;
+            if (statistics.isSaturated() || request.isAbandoned()) {
+                request.addRefusal(member, RefusalCode.OVERLOADED);
+            } else {
+                asked.add(request);
+                payments.add(request.getPayment());
+            }
+        }
+        if (asked.isEmpty()) {
+            return;
+        }
+        outstandingCounts[member] += asked.size();
+        statistics.addOutstandingPayments(asked.size());
+        context.requestedVotes.add(asked.size());
+        long askedNanos = context.environment.getMonotonicNanos();
+        context.guarantors.requestVotes(
+                committee.operators().get(member),
+                payments,
+                callTimeout,
+                outcomes -> handleOutcomes(member, asked, outcomes, askedNanos));
+    }
+
+    private void handleOutcomes(int member, List<T> asked, List<VoteOutcome> outcomes, long askedNanos) {
+        OperatorSelector.Statistics statistics = getStatistics(member);
+        outstandingCounts[member] -= outcomes.size();
+        statistics.addOutstandingPayments(-outcomes.size());
+        List<T> answered = new ArrayList<>(outcomes.size());
+        boolean hasVote = false;
+        for (VoteOutcome outcome : outcomes) {
+            T request = asked.get(outcome.index());
+            answered.add(request);
+            switch (outcome) {
+                case VoteOutcome.Voted voted
+                when voted.vote().verify() -> {
+                    request.addVote(member, voted.vote());
+                    hasVote = true;
+                }
+                case VoteOutcome.Voted _ -> {
+                    context.invalidVotes.increment();
+                    request.addRefusal(member, RefusalCode.UNAVAILABLE);
+                }
+                case VoteOutcome.Refused refused -> request.addRefusal(member, refused.code());
+            }
+        }
+        if (hasVote) {
+            statistics.recordLatency((context.environment.getMonotonicNanos() - askedNanos) / 1e6);
+        }
+        advance(answered);
+    }
+
+    /** Decides what can be decided, asks further operators where one has failed, and reports votes when due. */
+    private void advance(List<T> changed) {
+        QuorumRule rule = createRule();
+        int committeeMask = (int) ((1L << committee.size()) - 1);
+        List<T> decided = new ArrayList<>();
+        List<T> failing = new ArrayList<>();
+        for (T request : changed) {
+            if (request.isDecided()) {
+                continue;
+            }
+            if (rule.tryDecide(request)) {
+                decided.add(request);
+            } else if ((request.failedMask | (request.askedMask & rule.excludedMask())) != 0
+                    && (request.askedMask | rule.excludedMask()) != committeeMask) {
+                failing.add(request);
+            }
+        }
+        undecidedCount -= decided.size();
+        if (undecidedCount == 0) {
+            hedgeTimer.cancel();
+        }
+        if (!decided.isEmpty()) {
+            listener.accept(decided);
+        }
+        if (failing.isEmpty()) {
+            scheduleReport();
+        } else {
+            askOtherMembers(failing);
+            advance(failing);
+        }
+    }
+
+    private void scheduleReport() {
+        if (Arrays.stream(outstandingCounts).allMatch(count -> count == 0)) {
+            reportVotes();
+            recordFailureRatios();
+        } else if (reportTimer == null) {
+            reportTimer = context.environment.schedule(REPORT_DELAY, this::reportVotes);
+        }
+    }
+
+    private void reportVotes() {
+        if (reportTimer != null) {
+            reportTimer.cancel();
+            reportTimer = null;
+        }
+        context.reporter.reportVotes(requests);
+    }
+
+    /** A final refusal counts against an operator only if the others certified the spend. */
+    private void recordFailureRatios() {
+        for (int member = 0; member < committee.size(); member++) {
+            int askedCount = 0;
+            int failedCount = 0;
+            for (T request : requests) {
+                int excusedMask = request.getCertificate() == null ? request.finalRefusalMask : 0;
+                askedCount += (request.askedMask >> member) & 1;
+                failedCount += ((request.failedMask & ~excusedMask) >> member) & 1;
+            }
+            if (askedCount > 0) {
+                getStatistics(member).recordFailureRatio((double) failedCount / requests.size());
+            }
+        }
+    }
+
+    private QuorumRule createRule() {
+        int excludedMask = purpose == CollectionPurpose.ACCEPTANCE ? context.registry.getConvictedMask(committee) : 0;
+        return new QuorumRule(committee, excludedMask, purpose);
+    }
+
+    private OperatorSelector.Statistics getStatistics(int member) {
+        return context.selector.getStatistics(committee.operators().get(member));
+    }
+}
