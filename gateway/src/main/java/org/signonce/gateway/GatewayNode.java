@@ -1,0 +1,194 @@
+package org.signonce.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.receiver.Receiver;
+import org.signonce.client.receiver.ReceiverOptions;
+import org.signonce.gateway.outbox.CertificateStore;
+import org.signonce.gateway.outbox.Outbox;
+import org.signonce.gateway.outbox.OutboxKind;
+import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.gateway.payment.Authorizer;
+import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.rpc.GatewayRpcServer;
+import org.signonce.gateway.settlement.CertificateSubmitter;
+import org.signonce.gateway.settlement.SettlementService;
+import org.signonce.gateway.settlement.SpendCompleter;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.Node;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.Storage;
+
+/** One gateway process: it wires the receiver, the outboxes and the services, and serves the binary protocol. */
+public final class GatewayNode implements Node {
+    private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final long MAX_DRAIN_MILLIS = 2_000;
+
+    private final Environment environment;
+    private final GatewayConfig config;
+    private final NetworkDirectory directory;
+    private final Endpoint self;
+    private final AcquirerSecrets secrets;
+    private final int groupIndex;
+    private @Nullable Components components;
+
+    private record Components(
+            Receiver receiver,
+            AdmissionControl admission,
+            Outbox certificateOutbox,
+            Outbox completionOutbox,
+            CertificateStore certificates,
+            PaymentService payments,
+            SettlementService settlements) {}
+
+    /** {@code self} must be a member of one of the directory's gateway groups. */
+    public GatewayNode(
+            Environment environment,
+            GatewayConfig config,
+            NetworkDirectory directory,
+            Endpoint self,
+            AcquirerSecrets secrets) {
+        this.environment = environment;
+        this.config = config;
+        this.directory = directory;
+        this.self = self;
+        this.secrets = secrets;
+        this.groupIndex = IntStream.range(0, directory.gatewayGroups().size())
+                .filter(index -> directory.gatewayGroups().get(index).members().contains(self))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(self + " is in none of the gateway groups"));
+    }
+
+    /** Creates the logs in an empty data directory. A replacement needs no more, because its peers settle for it. */
+    public static void initialize(Storage storage) {
+        for (OutboxKind kind : OutboxKind.values()) {
+            Outbox.initialize(storage, kind);
+        }
+    }
+
+    @Override
+    public void start() {
+        NetworkId networkId = directory.parameters().networkId();
+        List<Endpoint> peers = listPeers();
+        Receiver receiver = new Receiver(
+                environment,
+                directory,
+                new ReceiverOptions(
+                        config.askAllGuarantors(), config.minHedgeDelayMillis(), config.maxHedgeDelayMillis(), peers));
+        LedgerClient ledger = new LedgerClient(environment, directory, Duration.ZERO);
+        Authorizer authorizer = new Authorizer(new TokenAuthority(secrets.tokenSecret()));
+        AdmissionControl admission = new AdmissionControl(environment, config);
+        Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, List.of());
+        Outbox completionOutbox = new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, List.of());
+        CertificateStore certificates = new CertificateStore(directory, certificateOutbox, receiver.getTimeBound());
+        SpendCompleter completer = new SpendCompleter(
+                environment, networkId, receiver, ledger, certificates, completionOutbox, admission::isCongested);
+        PaymentService payments =
+                new PaymentService(environment, config, authorizer, admission, receiver, certificates);
+        SettlementService settlements = new SettlementService(
+                environment, networkId, authorizer, secrets.reversalKey(), ledger, completer, admission::isCongested);
+        components = new Components(
+                receiver, admission, certificateOutbox, completionOutbox, certificates, payments, settlements);
+
+        certificateOutbox.start(new CertificateSubmitter(
+                environment, ledger, directory.ledgerPartitions().size(), certificateOutbox));
+        completionOutbox.start(completer);
+        receiver.start();
+        directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
+        new GatewayRpcServer(environment, config, payments, settlements, receiver.getTimeBound()).registerMethods();
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "signonce_gateway_backlog_age_seconds",
+                        "How long the oldest certificate has waited for the ledger's receipt.",
+                        () -> certificates.getBacklogAgeMillis() / 1e3);
+    }
+
+    /** Returns the service that accepts payments. The node must be started. */
+    public PaymentService getPaymentService() {
+        return getComponents().payments;
+    }
+
+    /** Returns the service for reversals, refunds and status queries. The node must be started. */
+    public SettlementService getSettlementService() {
+        return getComponents().settlements;
+    }
+
+    @Override
+    public boolean isReady() {
+        return components != null
+                && components.payments.isAdmitting()
+                && components.completionOutbox.isWritable()
+                && components.receiver.getTimeBound().getBoundMillis().isPresent();
+    }
+
+    @Override
+    public Map<String, Object> getStatus() {
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("group_index", groupIndex);
+        if (components != null) {
+            status.put("payments_in_flight", components.admission.getInFlightCount());
+            status.put("congested", components.admission.isCongested());
+            status.put("outbox_writable", components.certificates.isWritable());
+            status.put("outbox_entries", components.certificateOutbox.getEntryCount());
+            status.put("completion_entries", components.completionOutbox.getEntryCount());
+            status.put("backlog_age_millis", components.certificates.getBacklogAgeMillis());
+            status.put("convicted_operators", components.receiver.getRegistry().listConvictedOperators());
+            components.receiver.getTimeBound().getBoundMillis().ifPresent(ms -> status.put("time_bound_millis", ms));
+        }
+        return status;
+    }
+
+    @Override
+    public void stop(Runnable onStopped) {
+        if (components == null) {
+            environment.execute(onStopped);
+            return;
+        }
+        components.payments.stopAdmission();
+        awaitDrained(environment.getMonotonicMillis() + MAX_DRAIN_MILLIS, onStopped);
+    }
+
+    /** Waits for the admitted payments and their receipts. What remains at the deadline is left to the peers. */
+    private void awaitDrained(long deadlineMillis, Runnable onStopped) {
+        Components running = getComponents();
+        boolean isDrained =
+                running.admission.getInFlightCount() == 0 && running.certificateOutbox.getOwnEntryCount() == 0;
+        if (isDrained || environment.getMonotonicMillis() >= deadlineMillis) {
+            running.certificateOutbox.flushReleases(() -> running.completionOutbox.flushReleases(onStopped));
+        } else {
+            environment.schedule(DRAIN_POLL_INTERVAL, () -> awaitDrained(deadlineMillis, onStopped));
+        }
+    }
+
+    /** Returns the other members of the group, starting after this one, so that each is one member's first choice. */
+    private List<Endpoint> listPeers() {
+        List<Endpoint> members =
+                new ArrayList<>(directory.gatewayGroups().get(groupIndex).members());
+        Collections.rotate(members, -members.indexOf(self));
+        return List.copyOf(members.subList(1, members.size()));
+    }
+
+    private boolean isPreferredFor(Committee committee) {
+        long firstKey = PartitionKey.of(committee.id(), 0);
+        return directory.getGatewayGroupIndex(firstKey) <= groupIndex
+                && groupIndex <= directory.getGatewayGroupIndex(firstKey + PartitionKey.HASH_COUNT - 1);
+    }
+
+    private Components getComponents() {
+        return Objects.requireNonNull(components, "the gateway is not started");
+    }
+}

@@ -1,0 +1,38 @@
+package org.signonce.gateway.outbox;
+
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+
+/** The outboxes of a gateway. Each has its own log, so that long-lived work in one does not retain the other's. */
+public enum OutboxKind {
+    /** Certificate bundles that await the ledger's receipt. The route is the ledger partition. */
+    CERTIFICATES("certificates", 410),
+    /** Reversed payments that await a quorum. The route is the committee ID. */
+    COMPLETIONS("completions", 412);
+
+    private final String logName;
+    private final int firstMethodId;
+
+    OutboxKind(String logName, int firstMethodId) {
+        this.logName = logName;
+        this.firstMethodId = firstMethodId;
+    }
+
+    String getLogName() {
+        return logName;
+    }
+
+    Method<OutboxRecord, Empty> createReplicateMethod() {
+        return createMethod(firstMethodId, "replicate", Codec.of(OutboxRecord::readFrom));
+    }
+
+    Method<Heartbeat, Empty> createHeartbeatMethod() {
+        return createMethod(firstMethodId + 1, "heartbeat", Codec.of(Heartbeat::readFrom));
+    }
+
+    private <Q> Method<Q, Empty> createMethod(int id, String verb, Codec<Q> requestCodec) {
+        return new Method<>(id, "gateway." + verb + "_" + logName, Access.SAME_ORGANIZATION, requestCodec, Empty.CODEC);
+    }
+}

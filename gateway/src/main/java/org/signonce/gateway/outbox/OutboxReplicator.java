@@ -1,0 +1,159 @@
+package org.signonce.gateway.outbox;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Copies this gateway's records to its peers and sends them heartbeats.
+ *
+ * <p>A record goes to one peer. If it lacks two durable copies after a short delay, or that peer fails, it goes to the
+ * others too, so neither a slow peer nor a slow local disk delays it for long.
+ */
+final class OutboxReplicator {
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(25);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    /** A peer that was too slow for a record is not the first choice for this long. */
+    private static final long DEMOTION_MILLIS = 1_000;
+
+    private final Environment environment;
+    private final Method<OutboxRecord, Empty> replicateMethod;
+    private final Method<Heartbeat, Empty> heartbeatMethod;
+    private final List<Peer> peers;
+    private final int requiredCopyCount;
+
+    private static final class Peer {
+        final Endpoint endpoint;
+        boolean isReachable;
+        long demotedUntilMillis = Long.MIN_VALUE;
+
+        Peer(Endpoint endpoint) {
+            this.endpoint = endpoint;
+        }
+    }
+
+    /** {@code peerEndpoints} is in order of preference. Without peers, the local copy suffices. */
+    OutboxReplicator(Environment environment, OutboxKind kind, List<Endpoint> peerEndpoints) {
+        this.environment = environment;
+        this.replicateMethod = kind.createReplicateMethod();
+        this.heartbeatMethod = kind.createHeartbeatMethod();
+        this.peers = peerEndpoints.stream().map(Peer::new).toList();
+        this.requiredCopyCount = peers.isEmpty() ? 1 : 2;
+    }
+
+    /** Returns whether a new record can be expected to get its copies. */
+    boolean isAvailable() {
+        return peers.isEmpty() || countReachablePeers() > 0;
+    }
+
+    int countReachablePeers() {
+        int count = 0;
+        for (Peer peer : peers) {
+            count += peer.isReachable ? 1 : 0;
+        }
+        return count;
+    }
+
+    void sendHeartbeat(Heartbeat heartbeat) {
+        for (Peer peer : peers) {
+            environment
+                    .getNetwork()
+                    .call(
+                            peer.endpoint,
+                            heartbeatMethod,
+                            heartbeat,
+                            CALL_TIMEOUT,
+                            result -> recordResult(peer, result));
+        }
+    }
+
+    /**
+     * Starts replicating {@code record} and returns the task to run when the local copy is durable. {@code callback}
+     * learns once whether enough copies became durable.
+     */
+    Runnable replicate(OutboxRecord record, Consumer<Boolean> callback) {
+        Replication replication = new Replication(record, callback);
+        replication.start();
+        return () -> replication.finishWrite(true);
+    }
+
+    private static boolean recordResult(Peer peer, CallResult<Empty> result) {
+        peer.isReachable = result instanceof CallResult.Success;
+        return peer.isReachable;
+    }
+
+    private Peer selectFirstPeer() {
+        long nowMillis = environment.getMonotonicMillis();
+        return Collections.min(
+                peers,
+                Comparator.comparing((Peer peer) -> !peer.isReachable)
+                        .thenComparingLong(peer -> Math.max(nowMillis, peer.demotedUntilMillis)));
+    }
+
+    /** The copies of one record. */
+    private final class Replication {
+        private final EncodedRequest<Empty> request;
+        private final Consumer<Boolean> callback;
+        private final List<Peer> unaskedPeers = new ArrayList<>(peers);
+        private Cancellable hedgeTimer = Cancellable.NONE;
+        private int outstandingWriteCount = 1;
+        private int copyCount;
+        private boolean isDecided;
+
+        Replication(OutboxRecord record, Consumer<Boolean> callback) {
+            this.request = EncodedRequest.of(replicateMethod, record);
+            this.callback = callback;
+        }
+
+        void start() {
+            if (peers.isEmpty()) {
+                return;
+            }
+            Peer firstPeer = selectFirstPeer();
+            send(firstPeer);
+            hedgeTimer = environment.schedule(HEDGE_DELAY, () -> {
+                firstPeer.demotedUntilMillis = environment.getMonotonicMillis() + DEMOTION_MILLIS;
+                sendToUnaskedPeers();
+            });
+        }
+
+        void finishWrite(boolean isDurable) {
+            outstandingWriteCount--;
+            if (isDecided) {
+                return;
+            }
+            if (isDurable) {
+                copyCount++;
+            } else {
+                sendToUnaskedPeers();
+            }
+            if (copyCount >= requiredCopyCount || outstandingWriteCount == 0) {
+                isDecided = true;
+                hedgeTimer.cancel();
+                callback.accept(copyCount >= requiredCopyCount);
+            }
+        }
+
+        private void sendToUnaskedPeers() {
+            List.copyOf(unaskedPeers).forEach(this::send);
+        }
+
+        private void send(Peer peer) {
+            unaskedPeers.remove(peer);
+            outstandingWriteCount++;
+            environment
+                    .getNetwork()
+                    .call(peer.endpoint, request, CALL_TIMEOUT, result -> finishWrite(recordResult(peer, result)));
+        }
+    }
+}

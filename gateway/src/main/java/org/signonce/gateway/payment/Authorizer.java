@@ -1,0 +1,51 @@
+package org.signonce.gateway.payment;
+
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** Decides whether a credential may act on a spend. A result of null means that it may. */
+public final class Authorizer {
+    private final TokenAuthority tokens;
+
+    public Authorizer(TokenAuthority tokens) {
+        this.tokens = tokens;
+    }
+
+    public boolean isAuthentic(GatewayCredential credential) {
+        return tokens.verify(credential);
+    }
+
+    /** Allows the terminal that the spend's payment ID names, and that terminal's merchant. */
+    public @Nullable RefusalCode checkPayee(GatewayCredential credential, Spend spend) {
+        if (!isAuthentic(credential)) {
+            return RefusalCode.UNAUTHENTICATED;
+        }
+        if (!(spend.payee() instanceof Payee.Account(PublicKey payee)) || !payee.equals(credential.merchant())) {
+            return RefusalCode.WRONG_PAYEE;
+        }
+        return credential.isMerchantWide()
+                        || credential.terminalId() == spend.paymentId().terminalId()
+                ? null
+                : RefusalCode.WRONG_PAYMENT_ID;
+    }
+
+    /** Checks the payee and the amount. Only a spend that no merchant must reverse may come without a credential. */
+    @Nullable
+    RefusalCode checkPayment(PaymentRequest request) {
+        Spend spend = request.payment().spend();
+        GatewayCredential credential = request.credential();
+        RefusalCode refusal = null;
+        if (credential != null) {
+            refusal = checkPayee(credential, spend);
+        } else if (spend.payee() instanceof Payee.Account(PublicKey payee) && !payee.equals(spend.owner())) {
+            refusal = RefusalCode.UNAUTHENTICATED;
+        }
+        return refusal == null && spend.amount() != request.expectedAmount() ? RefusalCode.WRONG_AMOUNT : refusal;
+    }
+}

@@ -1,0 +1,36 @@
+package org.signonce.gateway.payment;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Divides a limit on concurrent work between clients, without a fixed share for each.
+ *
+ * <p>A client is admitted while it holds less than four times the unused part of the limit. A lone client can use 80% of
+ * the limit, and however many clients flood, one that holds little is admitted.
+ */
+public final class FairShareLimiter<K> {
+    private static final int UNUSED_FACTOR = 4;
+
+    private final Map<K, Integer> countsByClient = new HashMap<>();
+    private int totalCount;
+
+    public boolean tryAcquire(K client, int limit) {
+        int clientCount = countsByClient.getOrDefault(client, 0);
+        if (clientCount >= (long) UNUSED_FACTOR * (limit - totalCount)) {
+            return false;
+        }
+        countsByClient.put(client, clientCount + 1);
+        totalCount++;
+        return true;
+    }
+
+    public void release(K client) {
+        countsByClient.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
+        totalCount--;
+    }
+
+    public int getTotalCount() {
+        return totalCount;
+    }
+}

@@ -1,0 +1,13 @@
+package org.signonce.gateway.payment;
+
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+
+/** Receives the outcome of one payment, on the event loop. */
+@FunctionalInterface
+public interface PaymentListener {
+    /**
+     * Returns false if the caller no longer listens. The service then keeps the outcome for a short time, and gives it
+     * to the next equal request.
+     */
+    boolean onOutcome(PaymentOutcome outcome);
+}

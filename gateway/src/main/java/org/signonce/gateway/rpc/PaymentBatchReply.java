@@ -1,0 +1,55 @@
+package org.signonce.gateway.rpc;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Responder;
+
+/**
+ * The response to one batch of payments. It is sent when all are decided, or a short time after the first is, so a slow
+ * payment holds its neighbours back for that time at most.
+ */
+final class PaymentBatchReply {
+    private final Environment environment;
+    private final Duration linger;
+    private final Responder<List<PaymentOutcome>> responder;
+    private final PaymentOutcome[] outcomes;
+    private @Nullable Cancellable timer;
+    private int undecidedCount;
+    private boolean isSent;
+
+    PaymentBatchReply(Environment environment, Duration linger, int size, Responder<List<PaymentOutcome>> responder) {
+        this.environment = environment;
+        this.linger = linger;
+        this.responder = responder;
+        this.outcomes = new PaymentOutcome[size];
+        this.undecidedCount = size;
+        Arrays.fill(outcomes, PaymentOutcome.IN_PROGRESS);
+    }
+
+    /** Records an outcome, and returns false if the response has already been sent. */
+    boolean setOutcome(int index, PaymentOutcome outcome) {
+        if (isSent) {
+            return false;
+        }
+        outcomes[index] = outcome;
+        if (--undecidedCount == 0) {
+            send();
+        } else if (timer == null) {
+            timer = environment.schedule(linger, this::send);
+        }
+        return true;
+    }
+
+    void send() {
+        isSent = true;
+        if (timer != null) {
+            timer.cancel();
+        }
+        responder.respond(Arrays.asList(outcomes));
+    }
+}

@@ -1,0 +1,47 @@
+package org.signonce.gateway.settlement;
+
+import java.util.List;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Encodable;
+
+/**
+ * The payload of a completion entry: reversed spends of one committee.
+ *
+ * @param delayMillis how long to wait before the next attempt
+ */
+record CompletionBatch(long delayMillis, List<ReversedSpend> spends) implements Encodable {
+    static final int MAX_SPENDS = 128;
+    static final Codec<CompletionBatch> CODEC = Codec.of(CompletionBatch::readFrom);
+
+    private static final int VERSION = 1;
+
+    /** A spend whose reversal has a receipt. {@code locks} is empty until the proofs are known. */
+    record ReversedSpend(SignedSpend signedSpend, List<ProvenLock> locks) implements Encodable {
+        static ReversedSpend readFrom(ByteReader reader) {
+            return new ReversedSpend(
+                    SignedSpend.readFrom(reader),
+                    reader.readList("lock count", Spend.MAX_INPUTS, ProvenLock::readFrom));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.write(signedSpend).writeList(locks);
+        }
+    }
+
+    static CompletionBatch readFrom(ByteReader reader) {
+        reader.expectVersion("completion batch", VERSION);
+        return new CompletionBatch(
+                reader.readVarint(), reader.readList("spend count", MAX_SPENDS, ReversedSpend::readFrom));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeByte(VERSION).writeVarint(delayMillis).writeList(spends);
+    }
+}

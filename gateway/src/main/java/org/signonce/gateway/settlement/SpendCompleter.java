@@ -1,0 +1,204 @@
+package org.signonce.gateway.settlement;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.receiver.Receiver;
+import org.signonce.gateway.outbox.CertificateStore;
+import org.signonce.gateway.outbox.Outbox;
+import org.signonce.gateway.outbox.OutboxEntry;
+import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+
+/**
+ * Collects and submits the certificates of reversed spends, so that the ledger returns their amounts to the owners long
+ * before the fallback time. The work is in a replicated outbox, and yields to payments.
+ */
+public final class SpendCompleter implements Outbox.Processor {
+    private static final int MAX_BYTES_IN_FLIGHT = 256 << 10;
+    /** An attempt that waits for a silent operator uses no capacity, so it leaves the window after this time. */
+    private static final Duration MAX_WINDOW_TIME = Duration.ofMillis(250);
+
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final long FIRST_CONTESTED_DELAY_MILLIS = 500;
+    private static final long MAX_CONTESTED_DELAY_MILLIS = 300_000;
+
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final Receiver receiver;
+    private final LedgerClient ledger;
+    private final CertificateStore certificates;
+    private final Outbox outbox;
+    private final BooleanSupplier isCongested;
+    private final Map<Integer, CommitteeQueue> queuesByCommittee = new HashMap<>();
+
+    /** {@code isDue} tells whether the batch's delay has passed. */
+    private record Task(OutboxEntry entry, boolean isDue) {}
+
+    public SpendCompleter(
+            Environment environment,
+            NetworkId networkId,
+            Receiver receiver,
+            LedgerClient ledger,
+            CertificateStore certificates,
+            Outbox outbox,
+            BooleanSupplier isCongested) {
+        this.environment = environment;
+        this.networkId = networkId;
+        this.receiver = receiver;
+        this.ledger = ledger;
+        this.certificates = certificates;
+        this.outbox = outbox;
+        this.isCongested = isCongested;
+    }
+
+    @Override
+    public void processEntry(OutboxEntry entry) {
+        queuesByCommittee
+                .computeIfAbsent(entry.getRoute(), _ -> new CommitteeQueue())
+                .addTask(new Task(entry, false));
+    }
+
+    /** A peer would ask the same operators. */
+    @Override
+    public boolean isStalled() {
+        return false;
+    }
+
+    boolean isWritable() {
+        return outbox.isWritable();
+    }
+
+    /** Queues spends whose reversal has a receipt. {@code callback} learns whether all are durable on two gateways. */
+    void addSpends(List<ReversedSpend> spends, Consumer<Boolean> callback) {
+        Map<Integer, List<ReversedSpend>> spendsByCommittee = new TreeMap<>();
+        for (ReversedSpend spend : spends) {
+            spendsByCommittee
+                    .computeIfAbsent(spend.signedSpend().spend().committeeId(), _ -> new ArrayList<>())
+                    .add(spend);
+        }
+        appendBatches(
+                spendsByCommittee.values().stream()
+                        .flatMap(group -> group.stream().gather(Gatherers.windowFixed(CompletionBatch.MAX_SPENDS)))
+                        .map(chunk -> new CompletionBatch(0, chunk))
+                        .toList(),
+                true,
+                callback);
+    }
+
+    /** Appends the batches one after another, and skips the empty ones. */
+    private void appendBatches(List<CompletionBatch> batches, boolean isDurable, Consumer<Boolean> callback) {
+        if (batches.isEmpty() || !isDurable) {
+            callback.accept(isDurable);
+            return;
+        }
+        CompletionBatch batch = batches.getFirst();
+        Consumer<Boolean> appendRest = result -> appendBatches(batches.subList(1, batches.size()), result, callback);
+        if (batch.spends().isEmpty()) {
+            appendRest.accept(true);
+        } else {
+            outbox.append(batch.spends().getFirst().signedSpend().spend().committeeId(), 0, batch.encode(), appendRest);
+        }
+    }
+
+    /** The entries of one committee, whose outage must not hold up the others. */
+    private final class CommitteeQueue {
+        private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+        private long bytesInFlight;
+        private boolean isPaused;
+
+        void addTask(Task task) {
+            tasks.addLast(task);
+            environment.execute(this::startTasks);
+        }
+
+        private void startTasks() {
+            while (!isPaused && !tasks.isEmpty() && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
+                if (!certificates.isWritable()) {
+                    pause();
+                    return;
+                }
+                startTask(tasks.removeFirst());
+                if (isCongested.getAsBoolean()) {
+                    pause();
+                }
+            }
+        }
+
+        private void startTask(Task task) {
+            WindowSlot slot = new WindowSlot(task.entry.getPayloadBytes());
+            outbox.readPayload(task.entry, payload -> {
+                CompletionBatch batch = CompletionBatch.CODEC.decode(networkId, payload);
+                if (batch.delayMillis() > 0 && !task.isDue) {
+                    slot.release();
+                    retryLater(task.entry, Duration.ofMillis(batch.delayMillis()));
+                    return;
+                }
+                new CompletionAttempt(receiver, ledger, certificates, result -> {
+                            slot.release();
+                            handleResult(task.entry, batch, result);
+                        })
+                        .start(batch.spends());
+            });
+        }
+
+        /** Replaces the entry by what remains of it, so that a spend that waits for long retains no old log. */
+        private void handleResult(OutboxEntry entry, CompletionBatch batch, CompletionAttempt.Result result) {
+            if (result.unanswered().size() == batch.spends().size() || !outbox.isWritable()) {
+                retryLater(entry, PAUSE);
+                return;
+            }
+            long delayMillis =
+                    Math.clamp(2 * batch.delayMillis(), FIRST_CONTESTED_DELAY_MILLIS, MAX_CONTESTED_DELAY_MILLIS);
+            List<CompletionBatch> successors = List.of(
+                    new CompletionBatch(0, result.unanswered()), new CompletionBatch(delayMillis, result.contested()));
+            appendBatches(successors, true, isDurable -> {
+                if (isDurable) {
+                    outbox.release(entry);
+                } else {
+                    retryLater(entry, PAUSE);
+                }
+            });
+        }
+
+        private void retryLater(OutboxEntry entry, Duration delay) {
+            environment.schedule(delay, () -> addTask(new Task(entry, true)));
+        }
+
+        private void pause() {
+            isPaused = true;
+            environment.schedule(PAUSE, () -> {
+                isPaused = false;
+                startTasks();
+            });
+        }
+
+        /** One entry's share of {@link #MAX_BYTES_IN_FLIGHT}. */
+        private final class WindowSlot {
+            private final Cancellable timer = environment.schedule(MAX_WINDOW_TIME, this::release);
+            private int bytes;
+
+            WindowSlot(int bytes) {
+                this.bytes = bytes;
+                bytesInFlight += bytes;
+            }
+
+            void release() {
+                timer.cancel();
+                bytesInFlight -= bytes;
+                bytes = 0;
+                environment.execute(CommitteeQueue.this::startTasks);
+            }
+        }
+    }
+}
