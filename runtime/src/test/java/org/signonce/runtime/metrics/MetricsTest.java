@@ -1,0 +1,31 @@
+package org.signonce.runtime.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MetricsTest {
+    @Test
+    void shouldFormatCumulativeBucketsAndEscapedLabels() {
+        Metrics metrics = new Metrics();
+        metrics.getCounter("errors_total", "Errors.", "code", "a\"b").add(2);
+        metrics.getCounter("errors_total", "Errors.", "code", "a\"b").increment();
+        metrics.registerGauge("ratio", "Ratio.", () -> 0.5);
+        Histogram histogram = metrics.getHistogram("latency_seconds", "Latency.", "role", "x");
+        histogram.recordNanos(250_000_000);
+        histogram.record(0.5);
+        histogram.record(100);
+
+        assertThat(metrics.formatPrometheusText().lines())
+                .containsSubsequence(
+                        "# TYPE errors_total counter",
+                        "errors_total{code=\"a\\\"b\"} 3",
+                        "latency_seconds_bucket{role=\"x\",le=\"0.2\"} 0",
+                        "latency_seconds_bucket{role=\"x\",le=\"0.3\"} 1",
+                        "latency_seconds_bucket{role=\"x\",le=\"0.5\"} 2",
+                        "latency_seconds_bucket{role=\"x\",le=\"+Inf\"} 3",
+                        "latency_seconds_sum{role=\"x\"} 100.75",
+                        "latency_seconds_count{role=\"x\"} 3",
+                        "ratio 0.5");
+    }
+}

@@ -1,0 +1,38 @@
+package org.signonce.runtime.production;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RequestBudgetTest {
+    private final RequestBudget budget = new RequestBudget(10L * RequestBudget.REQUEST_OVERHEAD_BYTES);
+
+    @Test
+    void shouldLeaveAnEqualShareAfterOneConnectionUsedTheBudget() {
+        assertThat(reserveAll(budget.openAccount(false))).isEqualTo(10);
+        assertThat(reserveAll(budget.openAccount(false))).isEqualTo(5);
+    }
+
+    @Test
+    void shouldReturnTheReservationsOfAClosedConnectionOnce() {
+        RequestBudget.Account account = budget.openAccount(false);
+        reserveAll(account);
+        account.close();
+        account.release(0);
+        assertThat(reserveAll(budget.openAccount(false))).isEqualTo(10);
+    }
+
+    @Test
+    void shouldApplyOnlyTheConnectionLimitToATrustedConnection() {
+        assertThat(reserveAll(budget.openAccount(true)))
+                .isEqualTo(RequestBudget.MAX_CONNECTION_BYTES / RequestBudget.REQUEST_OVERHEAD_BYTES);
+    }
+
+    private static int reserveAll(RequestBudget.Account account) {
+        int count = 0;
+        while (account.tryReserve(0)) {
+            count++;
+        }
+        return count;
+    }
+}
