@@ -1,0 +1,75 @@
+package org.signonce.client;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * Ledger access for issuers and merchants. Thread-safe. Methods block, retry for 30 s and then throw {@link
+ * CallFailedException}.
+ */
+public final class Ledger implements AutoCloseable {
+    private final BlockingLoop loop;
+    private final LedgerClient client;
+
+    private Ledger(ProductionEnvironment environment, NetworkDirectory network) {
+        this.loop = new BlockingLoop(environment);
+        this.client = new LedgerClient(environment, network);
+    }
+
+    public static Ledger connect(NetworkDirectory network) {
+        return new Ledger(
+                ProductionEnvironment.builder("ledger-client", network).build(), network);
+    }
+
+    /** Signs an operation with a fresh nonce. The ledger runs the result once, however often it is submitted. */
+    public SignedOperation sign(Operation operation, SigningKey signerKey) {
+        return loop.environment().callOnLoop(() -> client.signOperation(operation, signerKey));
+    }
+
+    /** Returns the ledger's decision, which may be a refusal. After an exception, submit the same value again. */
+    public Decision submit(SignedOperation operation) {
+        return call(callback -> client.submitOperation(operation, callback));
+    }
+
+    public AccountStatus getAccount(PublicKey account) {
+        return call(callback -> client.getAccount(account, callback));
+    }
+
+    public SpendStatus getSpendStatus(Spend spend) {
+        return call(callback -> client.getSpendStatus(spend, callback));
+    }
+
+    /** Waits until every partition knows that batch {@code height} is confirmed. */
+    public void awaitConfirmed(long height, Duration timeout) {
+        loop.await(
+                () -> Futures.collect(IntStream.range(0, client.getRouting().getPartitionCount())
+                        .mapToObj(partition -> Futures.<PartitionStatus>call(
+                                callback -> client.awaitConfirmed(partition, height, callback)))
+                        .toList()),
+                timeout);
+    }
+
+    @Override
+    public void close() {
+        loop.environment().close();
+    }
+
+    private <R> R call(Consumer<Consumer<CallResult<R>>> starter) {
+        return loop.environment().await(starter).getOrThrow();
+    }
+}

@@ -1,0 +1,132 @@
+package org.signonce.client;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.terminal.TapResult;
+import org.signonce.client.terminal.TerminalConfig;
+import org.signonce.client.terminal.TerminalHost;
+import org.signonce.client.terminal.TerminalObserver;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.RefundRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.storage.Storage;
+
+/**
+ * One gate or till, with its intent log in a directory. Thread-safe; methods block. Keep it open: it reverses failed
+ * taps in the background, and resumes those reversals when it is opened again.
+ *
+ * {@snippet :
+ * Tap tap = terminal.beginTap(280);
+ * Payment payment = wallet.pay(tap.getInvoice());
+ * if (terminal.submit(tap, payment).isAccepted()) {
+ *     gate.open();
+ * }
+ * }
+ */
+public final class Terminal implements AutoCloseable {
+    public static final Duration DEFAULT_TAP_TIMEOUT = Duration.ofMillis(300);
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(15);
+
+    private final BlockingLoop loop;
+    private final TerminalHost host;
+    private final GatewayCredential credential;
+
+    private Terminal(BlockingLoop loop, TerminalHost host, GatewayCredential credential) {
+        this.loop = loop;
+        this.host = host;
+        this.credential = credential;
+    }
+
+    public static Terminal open(NetworkDirectory network, Path directory, GatewayCredential credential) {
+        return open(network, directory, credential, TerminalConfig.DEFAULT);
+    }
+
+    /** Opens the terminal that {@code credential} names, and creates {@code directory} on first use. */
+    public static Terminal open(
+            NetworkDirectory network, Path directory, GatewayCredential credential, TerminalConfig config) {
+        if (credential.isMerchantWide()) {
+            throw new IllegalArgumentException("credential must name one terminal, not a whole merchant");
+        }
+        ProductionEnvironment environment = ProductionEnvironment.builder("terminal", network)
+                .createDataDirectory(directory)
+                .build();
+        BlockingLoop loop = new BlockingLoop(environment);
+        TerminalHost host = loop.initialize(() -> {
+            Storage storage = environment.getStorage();
+            if (!TerminalHost.isInitialized(storage)) {
+                TerminalHost.initialize(storage);
+            }
+            return TerminalHost.open(
+                    environment,
+                    network,
+                    config,
+                    (merchant, terminalId) ->
+                            merchant.equals(credential.merchant()) && terminalId == credential.terminalId()
+                                    ? credential
+                                    : null,
+                    TerminalObserver.NONE);
+        });
+        return new Terminal(loop, host, credential);
+    }
+
+    /** Connects to the gateways, so that the first tap need not. Returns how many of them can take payments. */
+    public int connect() {
+        return loop.environment().await(host::connect);
+    }
+
+    /** Issues an invoice for {@code amount} minor units, with a payment ID that is valid for this tap alone. */
+    public Tap beginTap(long amount) {
+        return loop.environment().callOnLoop(() -> host.beginTap(credential, amount));
+    }
+
+    public TapResult submit(Tap tap, Payment payment) {
+        return submit(tap, payment, DEFAULT_TAP_TIMEOUT);
+    }
+
+    /** Decides the tap. The result is final: the shopper pays if it is accepted, and otherwise does not. */
+    public TapResult submit(Tap tap, Payment payment, Duration timeout) {
+        return loop.environment().await(callback -> host.submit(tap, payment, timeout, callback));
+    }
+
+    /** Cancels the tap. Returns whether it was submitted and still undecided. */
+    public boolean abort(Tap tap) {
+        return loop.environment().callOnLoop(() -> host.abort(tap));
+    }
+
+    /** Returns what the ledger has recorded about a payment to this terminal. */
+    public SettlementOutcome getPaymentStatus(Spend spend) {
+        return loop.environment()
+                .await(callback ->
+                        host.getPaymentStatus(new StatusRequest(credential, spend), QUERY_TIMEOUT, callback));
+    }
+
+    /** Refunds part or all of a settled payment. Repeat the same request while the outcome is retryable. */
+    public SettlementOutcome refund(RefundRequest request) {
+        return loop.environment().await(callback -> host.refund(request, QUERY_TIMEOUT, callback));
+    }
+
+    public int getPendingReversalCount() {
+        return loop.environment().callOnLoop(host::getPendingReversalCount);
+    }
+
+    /** Waits until every failed tap's reversal has a ledger receipt. */
+    public void awaitReversals(Duration timeout) {
+        loop.await(
+                () -> Futures.<Boolean>capture(callback -> host.awaitReversals(() -> callback.accept(true))), timeout);
+    }
+
+    @Override
+    public void close() {
+        try (ProductionEnvironment environment = loop.environment()) {
+            if (!environment.isStopped()) {
+                environment.<Boolean>await(callback -> host.awaitDurable(() -> callback.accept(true)));
+            }
+        }
+    }
+}

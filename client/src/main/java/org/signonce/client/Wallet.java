@@ -1,0 +1,157 @@
+package org.signonce.client;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.function.Predicate;
+import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.Transfer;
+import org.signonce.client.wallet.WalletAgent;
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallFailedException;
+
+/**
+ * A shopper's wallet in a directory, which one process holds at a time. Thread-safe. Methods block; they throw {@link
+ * WalletException} for a refusal and {@link CallFailedException} if the ledger does not answer.
+ *
+ * {@snippet :
+ * try (Wallet wallet = Wallet.create(network, Path.of("alice"))) {
+ *     wallet.fund(5_000);
+ *     wallet.awaitPendingFunds(Duration.ofMinutes(15));
+ *     Payment payment = wallet.pay(invoice);
+ * }
+ * }
+ */
+public final class Wallet implements AutoCloseable {
+    /** The file with the hex seed of the owner's key. It is all that a restore needs. */
+    public static final String KEY_FILE_NAME = "owner.key";
+
+    private final BlockingLoop loop;
+    private final WalletAgent agent;
+    private final PublicKey owner;
+
+    private Wallet(BlockingLoop loop, WalletAgent agent, PublicKey owner) {
+        this.loop = loop;
+        this.agent = agent;
+        this.owner = owner;
+    }
+
+    /** Creates a wallet with a new key and the default settings. */
+    public static Wallet create(NetworkDirectory network, Path directory) {
+        return create(network, directory, SigningKey.generate(new SecureRandom()), WalletConfig.DEFAULT);
+    }
+
+    /** Creates a wallet for {@code key}. If the key has locks, the first {@link #refresh} restores them. */
+    public static Wallet create(NetworkDirectory network, Path directory, SigningKey key, WalletConfig config) {
+        BlockingLoop loop = new BlockingLoop(ProductionEnvironment.builder("wallet", network)
+                .createDataDirectory(directory)
+                .build());
+        return loop.initialize(() -> {
+            if (Files.exists(directory.resolve(KEY_FILE_NAME))) {
+                throw new IllegalArgumentException("directory " + directory + " already holds a wallet");
+            }
+            AtomicFiles.writePrivate(
+                    directory.resolve(KEY_FILE_NAME), HexFormat.of().formatHex(key.exportSeed()) + "\n");
+            return start(loop, network, key, config);
+        });
+    }
+
+    public static Wallet open(NetworkDirectory network, Path directory) {
+        return open(network, directory, WalletConfig.DEFAULT);
+    }
+
+    /** Opens a wallet. A directory with only the key file is restored by the first {@link #refresh}. */
+    public static Wallet open(NetworkDirectory network, Path directory, WalletConfig config) {
+        SigningKey key = readKey(directory.resolve(KEY_FILE_NAME));
+        BlockingLoop loop = new BlockingLoop(ProductionEnvironment.builder("wallet", network)
+                .openDataDirectory(directory)
+                .build());
+        return loop.initialize(() -> start(loop, network, key, config));
+    }
+
+    /** Reads a key file that only its owner may read. */
+    public static SigningKey readKey(Path keyFile) {
+        return SigningKey.fromHex(AtomicFiles.readPrivate(keyFile).strip());
+    }
+
+    private static Wallet start(BlockingLoop loop, NetworkDirectory network, SigningKey key, WalletConfig config) {
+        if (!WalletAgent.isInitialized(loop.environment().getStorage())) {
+            WalletAgent.initialize(loop.environment().getStorage());
+        }
+        return new Wallet(loop, WalletAgent.open(loop.environment(), network, key, config), key.getPublicKey());
+    }
+
+    /** Returns the owner's key, which also names its ledger account. */
+    public PublicKey getPublicKey() {
+        return owner;
+    }
+
+    /** Returns the balance without contacting the ledger. */
+    public Balance getBalance() {
+        return loop.environment().callOnLoop(agent::getBalance);
+    }
+
+    /** Signs a payment, offline. Concurrent calls get disjoint ranges; the same invoice gets the same bytes. */
+    public Payment pay(Invoice invoice) {
+        return loop.await(() -> agent.pay(invoice));
+    }
+
+    /** Pays another wallet. It is irreversible; if the result is not accepted yet, the wallet keeps trying. */
+    public Transfer send(PublicKey recipient, long amount) {
+        return loop.await(() -> agent.send(recipient, amount));
+    }
+
+    /** Moves {@code amount} from the wallet's account into a new lock, which is spendable once it is confirmed. */
+    public Lock fund(long amount) {
+        return loop.await(() -> agent.fund(amount));
+    }
+
+    /** Reads the wallet's locks and account from the ledger. */
+    public Balance refresh() {
+        return loop.await(agent::refresh);
+    }
+
+    /** Runs one round of maintenance now: recovery of unused ranges, renewal, reclaim and top-up. */
+    public Balance synchronize() {
+        return loop.await(agent::synchronize);
+    }
+
+    /** Queues the reclaim of every lock. Each stays spendable, and its rest returns at its fallback time. */
+    public Balance reclaim() {
+        return loop.await(agent::reclaim);
+    }
+
+    /** Waits until no funds are pending. */
+    public Balance awaitPendingFunds(Duration timeout) {
+        return awaitBalance(balance -> balance.pending() == 0, timeout);
+    }
+
+    /** Refreshes after each ledger batch until the balance meets {@code condition}. */
+    public Balance awaitBalance(Predicate<Balance> condition, Duration timeout) {
+        long startNanos = System.nanoTime();
+        Balance balance = loop.await(agent::refresh, timeout);
+        while (!condition.test(balance)) {
+            balance = loop.await(agent::refreshAfterNextBatch, timeout.minusNanos(System.nanoTime() - startNanos));
+        }
+        return balance;
+    }
+
+    @Override
+    public void close() {
+        try (ProductionEnvironment environment = loop.environment()) {
+            if (!environment.isStopped()) {
+                loop.await(agent::awaitDurable);
+            }
+        }
+    }
+}

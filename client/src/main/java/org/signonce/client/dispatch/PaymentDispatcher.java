@@ -1,0 +1,178 @@
+package org.signonce.client.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Sends payments to gateways in batches, and reports one outcome for each by its deadline. The same bytes go to another
+ * gateway at once if the first is unavailable, and after the hedge delay if it is silent. One timer serves all payments.
+ */
+public final class PaymentDispatcher {
+    private static final Duration TICK = Duration.ofMillis(5);
+    private static final int MAX_ATTEMPTS = 3;
+
+    /** Each payment earns a tenth of a hedge, so hedging adds at most 10% to a sustained overload. */
+    private static final double HEDGES_PER_PAYMENT = 0.1;
+
+    private static final double MAX_HEDGE_BUDGET = 5_000;
+
+    private final Environment environment;
+    private final GatewayRouter router;
+    private final GatewayClient client;
+    private final long hedgeDelayMillis;
+    private Map<Endpoint, List<Dispatch>> unsentByGateway = new LinkedHashMap<>();
+    private List<Dispatch> active = new ArrayList<>();
+    private double hedgeBudget = MAX_HEDGE_BUDGET;
+    private boolean tickScheduled;
+
+    /** One payment in flight. */
+    public static final class Dispatch {
+        private final PaymentRequest request;
+        private final long deadlineMillis;
+        private final Consumer<PaymentOutcome> callback;
+        private final List<Endpoint> gateways = new ArrayList<>(1);
+        private long hedgeTimeMillis;
+        private int unansweredCount;
+        private boolean firstGatewayAnswered;
+        private boolean finished;
+
+        private Dispatch(PaymentRequest request, long deadlineMillis, Consumer<PaymentOutcome> callback) {
+            this.request = request;
+            this.deadlineMillis = deadlineMillis;
+            this.callback = callback;
+        }
+
+        /** Stops further attempts and suppresses the callback. An attempt that was sent may still be accepted. */
+        public void cancel() {
+            finished = true;
+        }
+
+        private void finish(PaymentOutcome outcome) {
+            finished = true;
+            callback.accept(outcome);
+        }
+
+        private void finishAtDeadline() {
+            finish(request.credential() == null ? PaymentOutcome.PENDING : PaymentOutcome.TIMED_OUT);
+        }
+    }
+
+    public PaymentDispatcher(Environment environment, GatewayRouter router, long hedgeDelayMillis) {
+        this.environment = environment;
+        this.router = router;
+        this.client = new GatewayClient(environment);
+        this.hedgeDelayMillis = hedgeDelayMillis;
+    }
+
+    /**
+     * Sends {@code request} with the others of this event loop turn. An answer after {@code deadlineMillis}, on the
+     * monotonic clock, is discarded.
+     */
+    public Dispatch dispatch(PaymentRequest request, long deadlineMillis, Consumer<PaymentOutcome> callback) {
+        Dispatch dispatch = new Dispatch(request, deadlineMillis, callback);
+        hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGES_PER_PAYMENT);
+        active.add(dispatch);
+        queueAttempt(dispatch);
+        scheduleTick();
+        return dispatch;
+    }
+
+    private boolean queueAttempt(Dispatch dispatch) {
+        dispatch.hedgeTimeMillis = Long.MAX_VALUE;
+        Endpoint gateway = dispatch.gateways.size() == MAX_ATTEMPTS
+                ? null
+                : router.selectGateway(dispatch.request.payment().spend().partitionKey(), dispatch.gateways);
+        if (gateway == null) {
+            return false;
+        }
+        dispatch.gateways.add(gateway);
+        dispatch.unansweredCount++;
+        if (unsentByGateway.isEmpty()) {
+            environment.execute(this::sendQueued);
+        }
+        unsentByGateway.computeIfAbsent(gateway, _ -> new ArrayList<>()).add(dispatch);
+        return true;
+    }
+
+    private void sendQueued() {
+        Map<Endpoint, List<Dispatch>> batches = unsentByGateway;
+        unsentByGateway = new LinkedHashMap<>();
+        long nowMillis = environment.getMonotonicMillis();
+        batches.forEach((gateway, batch) -> {
+            batch.removeIf(dispatch -> dispatch.finished || dispatch.deadlineMillis <= nowMillis);
+            List<PaymentRequest> requests = new ArrayList<>(batch.size());
+            for (Dispatch dispatch : batch) {
+                long remainingMillis = Math.min(dispatch.deadlineMillis - nowMillis, PaymentRequest.MAX_TIMEOUT_MILLIS);
+                requests.add(dispatch.request.withTimeoutMillis((int) remainingMillis));
+                dispatch.hedgeTimeMillis = nowMillis + hedgeDelayMillis;
+            }
+            client.submitPayments(
+                    gateway, requests, (index, outcome) -> handleOutcome(batch.get(index), gateway, outcome));
+        });
+    }
+
+    private void handleOutcome(Dispatch dispatch, Endpoint gateway, PaymentOutcome outcome) {
+        dispatch.unansweredCount--;
+        dispatch.firstGatewayAnswered |= gateway.equals(dispatch.gateways.getFirst());
+        RefusalCode refusal = outcome.refusal();
+        boolean gatewayFailed = refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.NO_TIME_BOUND;
+        if (gatewayFailed) {
+            router.suspend(gateway);
+        }
+        if (dispatch.finished) {
+            return;
+        }
+        if (environment.getMonotonicMillis() > dispatch.deadlineMillis) {
+            dispatch.finishAtDeadline();
+        } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
+            if (!dispatch.firstGatewayAnswered) {
+                router.suspend(dispatch.gateways.getFirst());
+            }
+            dispatch.finish(outcome);
+        } else {
+            boolean retried =
+                    (gatewayFailed || outcome.status() == PaymentOutcome.Status.PENDING) && queueAttempt(dispatch);
+            if (!retried && dispatch.unansweredCount == 0) {
+                dispatch.finish(outcome);
+            }
+        }
+    }
+
+    private void scheduleTick() {
+        if (!tickScheduled && !active.isEmpty()) {
+            tickScheduled = true;
+            environment.schedule(TICK, this::checkDeadlines);
+        }
+    }
+
+    private void checkDeadlines() {
+        long nowMillis = environment.getMonotonicMillis();
+        List<Dispatch> checked = active;
+        active = new ArrayList<>(checked.size());
+        for (Dispatch dispatch : checked) {
+            if (dispatch.finished) {
+                continue;
+            }
+            if (nowMillis >= dispatch.deadlineMillis) {
+                dispatch.finishAtDeadline();
+                continue;
+            }
+            if (nowMillis >= dispatch.hedgeTimeMillis && hedgeBudget >= 1 && queueAttempt(dispatch)) {
+                hedgeBudget--;
+            }
+            active.add(dispatch);
+        }
+        tickScheduled = false;
+        scheduleTick();
+    }
+}

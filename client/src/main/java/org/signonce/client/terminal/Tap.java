@@ -1,0 +1,62 @@
+package org.signonce.client.terminal;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.Invoice;
+import org.signonce.client.dispatch.PaymentDispatcher;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+
+/** One invoice of one terminal. Its payment ID is fresh, and the first payment or an abort consumes it. */
+public final class Tap {
+    /** The part of a tap that exists from the logging of its intent until its outcome is decided. */
+    static final class Attempt {
+        final Payment payment;
+        final long deadlineMillis;
+        final Consumer<TapResult> callback;
+        long intentId;
+        PaymentDispatcher.@Nullable Dispatch dispatch;
+
+        Attempt(Payment payment, long deadlineMillis, Consumer<TapResult> callback) {
+            this.payment = payment;
+            this.deadlineMillis = deadlineMillis;
+            this.callback = callback;
+        }
+    }
+
+    final GatewayCredential credential;
+    private final Invoice invoice;
+    boolean consumed;
+
+    @Nullable
+    Attempt attempt;
+
+    Tap(GatewayCredential credential, Invoice invoice) {
+        this.credential = credential;
+        this.invoice = invoice;
+    }
+
+    public GatewayCredential getCredential() {
+        return credential;
+    }
+
+    /** Returns what the wallet must pay. Thread-safe. */
+    public Invoice getInvoice() {
+        return invoice;
+    }
+
+    /** Returns why {@code spend} does not pay this tap, or null if it does. */
+    @Nullable
+    RefusalCode checkSpend(Spend spend) {
+        if (consumed || !spend.paymentId().equals(invoice.paymentId())) {
+            return RefusalCode.WRONG_PAYMENT_ID;
+        }
+        if (!(spend.payee() instanceof Payee.Account account && account.key().equals(invoice.merchant()))) {
+            return RefusalCode.WRONG_PAYEE;
+        }
+        return spend.amount() == invoice.amount() ? null : RefusalCode.WRONG_AMOUNT;
+    }
+}

@@ -1,0 +1,68 @@
+package org.signonce.client.wallet;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Spend;
+
+/** Chooses the ranges of a spend. It changes no lock. */
+final class InputSelector {
+    static final Comparator<HeldLock> LARGEST_FIRST =
+            Comparator.comparingLong(HeldLock::getUnsignedAmount).reversed();
+    static final Comparator<HeldLock> EARLIEST_FIRST = Comparator.comparingLong(held -> held.lock.fallbackTimeMillis());
+
+    private InputSelector() {}
+
+    /**
+     * Returns inputs of one committee that total {@code amount}, or an empty list. Committees are tried in the order in
+     * which {@code locks} first names them. Locks that expire first are spent first, unless that needs too many inputs.
+     */
+    static List<Input> selectInputs(List<HeldLock> locks, long amount) {
+        for (List<HeldLock> committeeLocks : groupByCommittee(locks)) {
+            for (Comparator<HeldLock> order : List.of(EARLIEST_FIRST, LARGEST_FIRST)) {
+                List<Input> inputs =
+                        takeInputs(committeeLocks.stream().sorted(order).toList(), amount);
+                if (inputs.stream().mapToLong(Input::amount).sum() == amount) {
+                    return inputs;
+                }
+            }
+        }
+        return List.of();
+    }
+
+    /** Takes up to {@code maxAmount} from the first 8 of {@code locks} that have unsigned coins. */
+    static List<Input> takeInputs(List<HeldLock> locks, long maxAmount) {
+        List<Input> inputs = new ArrayList<>();
+        long missingAmount = maxAmount;
+        for (HeldLock held : locks) {
+            if (missingAmount == 0 || inputs.size() == Spend.MAX_INPUTS) {
+                break;
+            }
+            long amount = Math.min(missingAmount, held.getUnsignedAmount());
+            if (amount > 0) {
+                inputs.add(new Input(held.id, held.nextOffset, amount));
+                missingAmount -= amount;
+            }
+        }
+        inputs.sort(Comparator.comparing(Input::lockId));
+        return inputs;
+    }
+
+    static Collection<List<HeldLock>> groupByCommittee(List<HeldLock> locks) {
+        Map<Integer, List<HeldLock>> locksByCommittee = new LinkedHashMap<>();
+        for (HeldLock held : locks) {
+            locksByCommittee
+                    .computeIfAbsent(held.lock.committeeId(), _ -> new ArrayList<>())
+                    .add(held);
+        }
+        return locksByCommittee.values();
+    }
+
+    static long sumUnsigned(List<HeldLock> locks) {
+        return locks.stream().mapToLong(HeldLock::getUnsignedAmount).sum();
+    }
+}

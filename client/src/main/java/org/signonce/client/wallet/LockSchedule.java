@@ -1,0 +1,51 @@
+package org.signonce.client.wallet;
+
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.NetworkParameters;
+
+/** The ledger times at which a wallet acts on a lock, derived from the network's margins. */
+record LockSchedule(NetworkParameters parameters) {
+    private static final long MIN_RECOVERY_DELAY_MILLIS = 10_000;
+    private static final long MAX_IDLE_INTERVAL_MILLIS = 300_000;
+
+    /** A receiver's bound runs up to two intervals ahead of the newest batch. */
+    boolean isSpendable(Lock lock, long timeMillis) {
+        return getSpendableMillis(lock, timeMillis) > 0;
+    }
+
+    boolean isDueForRenewal(Lock lock, long timeMillis) {
+        return getSpendableMillis(lock, timeMillis) <= getRenewalLeadMillis();
+    }
+
+    /** Returns whether the lock expires before another renewal step could be confirmed. */
+    boolean isLastRenewalStep(Lock lock, long timeMillis) {
+        return getSpendableMillis(lock, timeMillis) <= getRenewalStepMillis();
+    }
+
+    /** Returns how long a terminal and its gateway have to settle a payment before the wallet spends its range. */
+    long getRecoveryDelayMillis() {
+        return Math.max(MIN_RECOVERY_DELAY_MILLIS, parameters.getSettlementMarginMillis());
+    }
+
+    long getIdleIntervalMillis() {
+        return Math.max(
+                parameters.batchIntervalMillis(), Math.min(MAX_IDLE_INTERVAL_MILLIS, getRenewalLeadMillis() / 8));
+    }
+
+    private long getSpendableMillis(Lock lock, long timeMillis) {
+        return lock.fallbackTimeMillis()
+                - parameters.acceptMarginMillis()
+                - 2 * parameters.batchIntervalMillis()
+                - timeMillis;
+    }
+
+    private long getRenewalStepMillis() {
+        return parameters.getSettlementMarginMillis() + parameters.batchIntervalMillis();
+    }
+
+    /** A quarter of a lock's spendable life, or up to half of it if that is needed for three steps. */
+    private long getRenewalLeadMillis() {
+        long lifeMillis = parameters.lockLifetimeMillis() - parameters.acceptMarginMillis();
+        return Math.max(lifeMillis / 4, Math.min(lifeMillis / 2, 3 * getRenewalStepMillis()));
+    }
+}

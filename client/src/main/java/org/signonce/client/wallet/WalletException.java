@@ -1,0 +1,29 @@
+package org.signonce.client.wallet;
+
+/** A wallet operation that was refused and moved no value. */
+public final class WalletException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    /** The names are stable. */
+    public enum Code {
+        /** The spendable funds, or for a top-up the account balance, are below the amount. */
+        INSUFFICIENT_FUNDS,
+        /** The funds suffice, but not within 8 locks of one committee. Maintenance merges locks. */
+        FRAGMENTED_FUNDS,
+        /** The payment ID was already paid with another merchant or amount. */
+        PAYMENT_ID_REUSED,
+        /** The ledger or a gateway refused for good. */
+        REFUSED
+    }
+
+    private final Code code;
+
+    public WalletException(Code code, String message) {
+        super(message);
+        this.code = code;
+    }
+
+    public Code getCode() {
+        return code;
+    }
+}
