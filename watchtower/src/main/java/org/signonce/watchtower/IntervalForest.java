@@ -1,0 +1,123 @@
+package org.signonce.watchtower;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * One insert-only interval tree per key, in primitive arrays. The trees are treaps with secret priorities, so an owner
+ * cannot slow down queries by the order in which it spends.
+ */
+final class IntervalForest {
+    /** The longs of a node that the caller may use. */
+    static final int PAYLOAD_LONGS = 3;
+
+    private static final int START = PAYLOAD_LONGS;
+    private static final int END = START + 1;
+    private static final int SUBTREE_END = START + 2;
+    private static final int CHILDREN = START + 3;
+    private static final int NODE_LONGS = START + 4;
+
+    /** A node and its share of the root table. */
+    static final int NODE_BYTES = NODE_LONGS * Long.BYTES + 32;
+
+    private static final int CHUNK_NODES = 1024;
+    private static final int NONE = 0;
+
+    private final long salt;
+    private final Long2IntOpenHashMap rootByKey;
+    private final List<long[]> chunks = new ArrayList<>();
+    private int nodeCount;
+
+    IntervalForest(long salt, int expectedKeyCount) {
+        this.salt = salt;
+        this.rootByKey = new Long2IntOpenHashMap(expectedKeyCount);
+    }
+
+    /** Adds {@code [start, end)} and returns its node. */
+    int insert(long key, long start, long end) {
+        int node = ++nodeCount;
+        if (node / CHUNK_NODES == chunks.size()) {
+            chunks.add(new long[CHUNK_NODES * NODE_LONGS]);
+        }
+        set(node, START, start);
+        set(node, END, end);
+        set(node, SUBTREE_END, end);
+        int root = rootByKey.put(key, node);
+        if (root != NONE) {
+            rootByKey.put(key, insertBelow(root, node));
+        }
+        return node;
+    }
+
+    /** Visits the nodes of {@code key} that overlap {@code [start, end)}. */
+    void forEachOverlap(long key, long start, long end, IntConsumer visitor) {
+        visitOverlaps(rootByKey.get(key), start, end, visitor);
+    }
+
+    int getKeyCount() {
+        return rootByKey.size();
+    }
+
+    int getNodeCount() {
+        return nodeCount;
+    }
+
+    long get(int node, int field) {
+        return chunks.get(node / CHUNK_NODES)[node % CHUNK_NODES * NODE_LONGS + field];
+    }
+
+    void set(int node, int field, long value) {
+        chunks.get(node / CHUNK_NODES)[node % CHUNK_NODES * NODE_LONGS + field] = value;
+    }
+
+    private void visitOverlaps(int root, long start, long end, IntConsumer visitor) {
+        for (int node = root; node != NONE && get(node, SUBTREE_END) > start; node = getRight(node)) {
+            visitOverlaps(getLeft(node), start, end, visitor);
+            if (get(node, START) >= end) {
+                return;
+            }
+            if (get(node, END) > start) {
+                visitor.accept(node);
+            }
+        }
+    }
+
+    /** Returns the root of the subtree after the insertion. */
+    private int insertBelow(int root, int node) {
+        if (root == NONE) {
+            return node;
+        }
+        if (get(node, START) < get(root, START)) {
+            int left = insertBelow(getLeft(root), node);
+            return getPriority(left) > getPriority(root)
+                    ? link(left, getLeft(left), link(root, getRight(left), getRight(root)))
+                    : link(root, left, getRight(root));
+        }
+        int right = insertBelow(getRight(root), node);
+        return getPriority(right) > getPriority(root)
+                ? link(right, link(root, getLeft(root), getLeft(right)), getRight(right))
+                : link(root, getLeft(root), right);
+    }
+
+    /** Node 0 is never written, so an absent child's subtree ends at 0. */
+    private int link(int node, int left, int right) {
+        set(node, CHILDREN, (long) left << 32 | right);
+        set(node, SUBTREE_END, Math.max(get(node, END), Math.max(get(left, SUBTREE_END), get(right, SUBTREE_END))));
+        return node;
+    }
+
+    private int getLeft(int node) {
+        return (int) (get(node, CHILDREN) >>> 32);
+    }
+
+    private int getRight(int node) {
+        return (int) get(node, CHILDREN);
+    }
+
+    private long getPriority(int node) {
+        return HashCommon.murmurHash3(node + salt);
+    }
+}

@@ -1,0 +1,42 @@
+package org.signonce.watchtower;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.crypto.PublicKey;
+
+/**
+ * The registered operators, each with one bit of a voter mask. Operators may share a bit: that costs a needless
+ * verification, and never hides a vote.
+ */
+final class OperatorTable {
+    private final Map<PublicKey, Long> maskByOperator = new HashMap<>();
+
+    void addCommittees(List<Committee> committees) {
+        for (Committee committee : committees) {
+            committee
+                    .operators()
+                    .forEach(operator ->
+                            maskByOperator.putIfAbsent(operator, 1L << (maskByOperator.size() % Long.SIZE)));
+        }
+    }
+
+    boolean isRegistered(PublicKey operator) {
+        return maskByOperator.containsKey(operator);
+    }
+
+    /** An unknown key has every bit, so its votes are still found if it is registered while they are in the index. */
+    long getMask(PublicKey operator) {
+        return maskByOperator.getOrDefault(operator, -1L);
+    }
+
+    long getMask(List<Vote> votes) {
+        long mask = 0;
+        for (Vote vote : votes) {
+            mask |= getMask(vote.operator());
+        }
+        return mask;
+    }
+}

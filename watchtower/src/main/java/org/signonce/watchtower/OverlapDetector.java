@@ -1,0 +1,187 @@
+package org.signonce.watchtower;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.VoterScanner;
+import org.signonce.protocol.api.watchtower.VoteReport;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Counter;
+
+/**
+ * Finds operators that voted for two conflicting spends.
+ *
+ * <p>An acquirer's spend enters the index unverified unless one of its voters seems to have voted for an overlapping
+ * spend. Any other spend is verified first, enters with its valid votes only, and is then compared with every match.
+ * Entries are never replaced, so a forged vote cannot mask a real one, whichever arrives first.
+ */
+final class OverlapDetector {
+    /** Beyond this many matches with itself, a repeated spend is verified and then stored only for new voters. */
+    private static final int MAX_UNVERIFIED_REPEATS = 2 * Spend.MAX_INPUTS;
+
+    private static final int MAX_EVIDENCE_PER_SPEND = 256;
+
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final OperatorTable operators;
+    private final VoteIndex index;
+    private final Consumer<Evidence> evidenceListener;
+    private final ConflictListener conflictListener;
+    private final Counter reportedSpends;
+    private final Counter verifiedSpends;
+
+    /** Receives the valid votes of a spend that met a conflict refusal. */
+    @FunctionalInterface
+    interface ConflictListener {
+        void onConflict(ReportSource source, Certificate certificate);
+    }
+
+    private record ScannedBundle(List<SignedSpend> spends, long[] voterMasks) {}
+
+    private record Comparison(Certificate certificate, List<VoteIndex.Match> matches) {}
+
+    OverlapDetector(
+            Environment environment,
+            NetworkId networkId,
+            OperatorTable operators,
+            VoteIndex index,
+            Consumer<Evidence> evidenceListener,
+            ConflictListener conflictListener) {
+        this.environment = environment;
+        this.networkId = networkId;
+        this.operators = operators;
+        this.index = index;
+        this.evidenceListener = evidenceListener;
+        this.conflictListener = conflictListener;
+        this.reportedSpends =
+                environment.getMetrics().getCounter("signonce_watchtower_spends_total", "Spends in vote reports.");
+        this.verifiedSpends = environment
+                .getMetrics()
+                .getCounter("signonce_watchtower_verified_spends_total", "Spends whose votes had to be verified.");
+    }
+
+    /** Throws {@link DecodeException}, and changes nothing, if the report is malformed. */
+    void addReport(ReportSource source, VoteReport report) {
+        ScannedBundle scanned = new ByteReader(networkId, report.encodedBundle()).readFully(reader -> {
+            List<SignedSpend> spends = CertificateBundle.readSpends(reader);
+            return new ScannedBundle(spends, VoterScanner.scanVoters(reader, spends.size(), operators::getMask));
+        });
+        VoteIndex.Bundle bundle = new VoteIndex.Bundle(report.encodedBundle(), false, source);
+        boolean verifyingAll = !source.acquirer || report.conflictRefused();
+        BitSet suspects = new BitSet();
+        for (int spendIndex = 0; spendIndex < scanned.spends().size(); spendIndex++) {
+            Spend spend = scanned.spends().get(spendIndex).spend();
+            long voterMask = scanned.voterMasks()[spendIndex];
+            if (voterMask == 0) {
+                continue;
+            }
+            if (verifyingAll || needsVerification(index.findMatches(spend, voterMask))) {
+                suspects.set(spendIndex);
+            } else {
+                index.add(bundle, spendIndex, spend, voterMask);
+            }
+        }
+        reportedSpends.add(scanned.spends().size());
+        if (!suspects.isEmpty()) {
+            verifiedSpends.add(suspects.cardinality());
+            source.verifyingBytes += report.encodedBundle().length;
+            environment.offload(
+                    () -> keepValidVotes(report.encodedBundle(), suspects),
+                    certificates -> addVerified(source, report, certificates));
+        }
+    }
+
+    private static boolean needsVerification(List<VoteIndex.Match> matches) {
+        return !matches.isEmpty()
+                && (matches.size() > MAX_UNVERIFIED_REPEATS || !matches.stream().allMatch(VoteIndex.Match::sameSpend));
+    }
+
+    private List<Certificate> keepValidVotes(byte[] encodedBundle, BitSet spendIndexes) {
+        List<Certificate> certificates = decodeCertificates(encodedBundle);
+        return spendIndexes.stream()
+                .filter(spendIndex -> spendIndex < certificates.size())
+                .mapToObj(certificates::get)
+                .map(certificate -> new Certificate(
+                        certificate.signedSpend(),
+                        certificate.votes().stream().filter(Vote::verify).toList()))
+                .filter(certificate -> !certificate.votes().isEmpty())
+                .toList();
+    }
+
+    /** Querying and adding in one step ensures that of two conflicting spends the later one finds the earlier. */
+    private void addVerified(ReportSource source, VoteReport report, List<Certificate> certificates) {
+        VoteIndex.Bundle bundle = new VoteIndex.Bundle(new CertificateBundle(certificates).encode(), true, source);
+        List<Comparison> comparisons = new ArrayList<>();
+        for (int spendIndex = 0; spendIndex < certificates.size(); spendIndex++) {
+            Certificate certificate = certificates.get(spendIndex);
+            long voterMask = operators.getMask(certificate.votes());
+            List<VoteIndex.Match> matches = index.findMatches(certificate.spend(), voterMask);
+            if (!isSurplusRepeat(matches, voterMask)) {
+                index.add(bundle, spendIndex, certificate.spend(), voterMask);
+            }
+            matches.removeIf(VoteIndex.Match::sameSpend);
+            if (!matches.isEmpty()) {
+                comparisons.add(new Comparison(certificate, matches));
+            }
+            if (report.conflictRefused()) {
+                conflictListener.onConflict(source, certificate);
+            }
+        }
+        environment.offload(() -> extractEvidence(comparisons), evidence -> {
+            source.verifyingBytes -= report.encodedBundle().length;
+            evidence.forEach(evidenceListener);
+        });
+    }
+
+    /** Returns whether the index holds this spend many times, and has a verified vote of each of these voters. */
+    private static boolean isSurplusRepeat(List<VoteIndex.Match> matches, long voterMask) {
+        long verifiedMask = 0;
+        int repeatCount = 0;
+        for (VoteIndex.Match match : matches) {
+            if (match.sameSpend() && match.bundle().verified() && match.voterMask() != -1) {
+                verifiedMask |= match.voterMask();
+                repeatCount++;
+            }
+        }
+        return repeatCount >= MAX_UNVERIFIED_REPEATS && (voterMask & ~verifiedMask) == 0;
+    }
+
+    private List<Evidence> extractEvidence(List<Comparison> comparisons) {
+        IdentityHashMap<byte[], List<Certificate>> decodedBundles = new IdentityHashMap<>();
+        List<Evidence> evidence = new ArrayList<>();
+        for (Comparison comparison : comparisons) {
+            int limit = evidence.size() + MAX_EVIDENCE_PER_SPEND;
+            for (VoteIndex.Match match : comparison.matches()) {
+                if (evidence.size() >= limit) {
+                    break;
+                }
+                List<Certificate> stored =
+                        decodedBundles.computeIfAbsent(match.bundle().encoded(), this::decodeCertificates);
+                if (match.spendIndex() < stored.size()) {
+                    evidence.addAll(Evidence.extract(stored.get(match.spendIndex()), comparison.certificate()));
+                }
+            }
+        }
+        return evidence;
+    }
+
+    /** A bundle that passed the scan but does not decode holds no usable vote. */
+    private List<Certificate> decodeCertificates(byte[] encodedBundle) {
+        try {
+            return CertificateBundle.CODEC.decode(networkId, encodedBundle).certificates();
+        } catch (DecodeException _) {
+            return List.of();
+        }
+    }
+}

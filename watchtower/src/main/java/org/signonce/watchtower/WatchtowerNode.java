@@ -1,0 +1,182 @@
+package org.signonce.watchtower;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.api.watchtower.VoteReport;
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.Node;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.Responder;
+import org.signonce.runtime.storage.Storage;
+
+/** Detects equivocation in the votes that gateways report, and publishes the evidence. */
+public final class WatchtowerNode implements Node {
+    /** Callers that are no acquirer share this fraction of the index. */
+    private static final int PUBLIC_SHARE_DIVISOR = 16;
+
+    private static final int MAX_VERIFYING_SUBMISSIONS = 64;
+
+    private final Environment environment;
+    private final WatchtowerConfig config;
+    private final NetworkId networkId;
+    private final OperatorTable operators = new OperatorTable();
+    private final Map<String, ReportSource> sourceByAcquirer = new LinkedHashMap<>();
+    private final ReportSource publicSource;
+    private final VoteIndex index;
+    private final LedgerLink ledger;
+    private final OverlapDetector detector;
+    private @Nullable EvidenceFeed feed;
+    private int verifyingSubmissionCount;
+
+    public WatchtowerNode(Environment environment, WatchtowerConfig config, NetworkDirectory directory) {
+        this.environment = environment;
+        this.config = config;
+        this.networkId = directory.parameters().networkId();
+        operators.addCommittees(directory.committees());
+        long publicBytes = config.maxIndexBytes() / PUBLIC_SHARE_DIVISOR;
+        this.publicSource = new ReportSource("public", false, publicBytes);
+        List<String> acquirers = directory.gatewayGroups().stream()
+                .map(group -> group.members().getFirst().organization())
+                .distinct()
+                .toList();
+        for (String acquirer : acquirers) {
+            long acquirerBytes = (config.maxIndexBytes() - publicBytes) / acquirers.size();
+            sourceByAcquirer.put(acquirer, new ReportSource(acquirer, true, acquirerBytes));
+        }
+        this.index = new VoteIndex(environment.getRandom().nextLong());
+        this.ledger = new LedgerLink(environment, directory, operators, this::addEvidence);
+        this.detector =
+                new OverlapDetector(environment, networkId, operators, index, this::addEvidence, ledger::queryConflict);
+    }
+
+    /** Creates the evidence log. A replacement needs nothing else: it reads earlier evidence from the ledger. */
+    public static void initialize(Storage storage) {
+        storage.createLog(EvidenceFeed.LOG_NAME);
+    }
+
+    @Override
+    public void start() {
+        EvidenceFeed openedFeed = new EvidenceFeed(environment, networkId, config.maxEvidencePerOperator());
+        feed = openedFeed;
+        // The previous process may have stopped between publishing a conviction and submitting it.
+        openedFeed.listConvictions().forEach(ledger::submitEvidence);
+        ledger.start();
+        scheduleRotation();
+
+        Network network = environment.getNetwork();
+        network.register(WatchtowerMethods.REPORT_VOTES, this::handleReport);
+        network.register(WatchtowerMethods.READ_FEED, (_, query, responder) -> openedFeed.read(query, responder));
+        network.register(
+                WatchtowerMethods.SUBMIT_EVIDENCE, (_, evidence, responder) -> handleEvidence(evidence, responder));
+
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge("signonce_watchtower_index_bytes", "Memory of the vote index.", this::getIndexedBytes);
+        metrics.registerGauge("signonce_watchtower_evidence", "Entries of the feed.", openedFeed::getEvidenceCount);
+    }
+
+    @Override
+    public boolean isReady() {
+        return feed != null;
+    }
+
+    @Override
+    public Map<String, Object> getStatus() {
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("indexed_ranges", index.getEntryCount());
+        status.put("index_bytes", getIndexedBytes());
+        status.put("evidence_count", getFeed().getEvidenceCount());
+        status.put(
+                "convicted_operators",
+                getFeed().listConvictions().stream()
+                        .map(evidence -> evidence.operator().toString())
+                        .toList());
+        return status;
+    }
+
+    @Override
+    public void stop(Runnable onStopped) {
+        getFeed().awaitDurable(onStopped);
+    }
+
+    private void handleReport(Caller caller, VoteReport report, Responder<Empty> responder) {
+        ReportSource source = sourceByAcquirer.getOrDefault(caller.organization(), publicSource);
+        if (!source.hasCapacity()) {
+            environment
+                    .getMetrics()
+                    .getCounter(
+                            "signonce_watchtower_refused_reports_total",
+                            "Vote reports refused because their source had used its share.",
+                            "source",
+                            source.name)
+                    .increment();
+            responder.fail(ErrorCode.OVERLOADED, "source " + source.name + " has used its share of the watchtower");
+            return;
+        }
+        try {
+            detector.addReport(source, report);
+            responder.respond(Empty.INSTANCE);
+        } catch (DecodeException exception) {
+            responder.fail(ErrorCode.MALFORMED, "invalid certificate bundle: " + exception.getMessage());
+        }
+    }
+
+    private void handleEvidence(Evidence evidence, Responder<Empty> responder) {
+        if (!operators.isRegistered(evidence.operator())) {
+            responder.fail(ErrorCode.INVALID_ARGUMENT, "operator " + evidence.operator() + " is in no committee");
+            return;
+        }
+        if (verifyingSubmissionCount >= MAX_VERIFYING_SUBMISSIONS) {
+            responder.fail(ErrorCode.OVERLOADED, "too much evidence awaits verification");
+            return;
+        }
+        verifyingSubmissionCount++;
+        environment.offload(evidence::verify, valid -> {
+            verifyingSubmissionCount--;
+            if (valid) {
+                addEvidence(evidence);
+                getFeed().awaitDurable(() -> responder.respond(Empty.INSTANCE));
+            } else {
+                responder.fail(ErrorCode.INVALID_ARGUMENT, "the spends do not conflict, or a vote is invalid");
+            }
+        });
+    }
+
+    /** Anyone can make a key and equivocate with it, so only a registered operator's evidence is stored. */
+    private void addEvidence(Evidence verified) {
+        if (operators.isRegistered(verified.operator()) && getFeed().add(verified)) {
+            ledger.submitEvidence(verified);
+        }
+    }
+
+    private void scheduleRotation() {
+        environment.schedule(
+                Duration.ofMillis(Math.ceilDiv(config.retentionMillis(), VoteIndex.CLOSED_GENERATIONS)), () -> {
+                    index.rotate();
+                    scheduleRotation();
+                });
+    }
+
+    private long getIndexedBytes() {
+        return publicSource.indexedBytes
+                + sourceByAcquirer.values().stream()
+                        .mapToLong(source -> source.indexedBytes)
+                        .sum();
+    }
+
+    private EvidenceFeed getFeed() {
+        return Objects.requireNonNull(feed, "the watchtower is not started");
+    }
+}
