@@ -5,9 +5,9 @@ import java.nio.ByteBuffer;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.Wire;
 
-/** Encodes test objects. A {@link Key} gets its scheme tag, and a number is a varint. */
+/** Encodes test objects. A {@link TestKey} gets its scheme tag, and a number is a varint. */
 final class TestEncoder {
-    record Key(Bytes32 point) {
+    record TestKey(Bytes32 point) {
         byte[] encode() {
             return encodeFields(1, point);
         }
@@ -21,7 +21,7 @@ final class TestEncoder {
             switch (field) {
                 case byte[] bytes -> output.writeBytes(bytes);
                 case Bytes32 hash -> output.writeBytes(hash.toByteArray());
-                case Key key -> output.writeBytes(key.encode());
+                case TestKey key -> output.writeBytes(key.encode());
                 case Number number -> {
                     ByteBuffer varint = Wire.encodeVarint(number.longValue());
                     output.write(varint.array(), varint.arrayOffset(), varint.limit());

@@ -9,7 +9,7 @@ import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.signonce.checker.TestEncoder.Key;
+import org.signonce.checker.TestEncoder.TestKey;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.checker.history.NetworkFacts;
 import org.signonce.checker.history.SenderKind;
@@ -29,9 +29,9 @@ final class TestHistory {
     static final int RETURNED = 4;
     static final int CLAIMED = 5;
 
-    record TestLock(Key owner, Bytes32 id) {}
+    record TestLock(TestKey owner, Bytes32 id) {}
 
-    record TestSpend(Key owner, Bytes32 id, long amount, byte[] bytes) {}
+    record TestSpend(TestKey owner, Bytes32 id, long amount, byte[] bytes) {}
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final DomainHasher hasher = new DomainHasher(TestLedger.NETWORK_ID);
@@ -39,8 +39,8 @@ final class TestHistory {
 
     final TestLedger ledger = new TestLedger();
     final HistoryWriter writer;
-    final Key merchant = createKey();
-    final List<Key> operators = Stream.generate(this::createKey).limit(5).toList();
+    final TestKey merchant = createKey();
+    final List<TestKey> operators = Stream.generate(this::createKey).limit(5).toList();
 
     TestHistory(Path directory) throws IOException, GeneralSecurityException {
         this.directory = directory;
@@ -63,12 +63,12 @@ final class TestHistory {
         return new Bytes32(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
     }
 
-    Key createKey() {
-        return new Key(createHash());
+    TestKey createKey() {
+        return new TestKey(createHash());
     }
 
     TestLock fundLock() {
-        Key owner = createKey();
+        TestKey owner = createKey();
         Bytes32 operationId = createHash();
         ledger.addEntry(2, createHash(), owner, LOCK_AMOUNT);
         ledger.addEntry(4, operationId, owner, LOCK_AMOUNT, 1);
