@@ -1,0 +1,42 @@
+package org.signonce.ledger;
+
+class RegistrationTest {
+    private final SimulatedLedger ledger = new SimulatedLedger();
+    private final SigningKey issuer = ledger.keys.issuerKey;
+    private final SigningKey newcomer = ledger.keys.createKey();
+    private final OperatorRecord record = new OperatorRecord(newcomer.getPublicKey(), "newcomer", "PEM", List.of("node-0:7000"));
+    private final Committee committee = new Committee(7, List.of(newcomer.getPublicKey()), 1);
+
+    @Test
+    void registrationsNeedTheIssuerAndKnownOperatorsAndAreImmutable() {
+        assertThat(ledger.submit(new Operation.RegisterOperator(record), newcomer).outcome()).isEqualTo(Outcome.UNAUTHORIZED);
+        assertThat(submitAsIssuer(new Operation.RegisterCommittee(committee))).isEqualTo(Outcome.UNKNOWN_OPERATOR);
+        assertThat(submitAsIssuer(new Operation.RegisterOperator(record))).isEqualTo(Outcome.APPLIED);
+        assertThat(submitAsIssuer(new Operation.RegisterOperator(record))).isEqualTo(Outcome.ALREADY_REGISTERED);
+        assertThat(submitAsIssuer(new Operation.RegisterCommittee(new Committee(0, committee.operators(), 1)))).isEqualTo(Outcome.ALREADY_REGISTERED);
+        assertThat(submitAsIssuer(new Operation.RetireCommittee(8))).isEqualTo(Outcome.UNKNOWN_COMMITTEE);
+    }
+
+    @Test
+    void locksOfANewCommitteeStaySpendableAfterItsRetirement() {
+        ledger.submit(new Operation.RegisterOperator(record), issuer);
+        ledger.awaitConfirmed(ledger.submit(new Operation.RegisterCommittee(committee), issuer).height());
+        SigningKey owner = ledger.createAccount(100);
+        Operation funding = new Operation.FundLocks(List.of(new LockOrder(new LockTerms(owner.getPublicKey(), 7, Long.MAX_VALUE), 50)));
+        SignedOperation funded = ledger.client.signOperation(funding, owner);
+        ledger.submit(funded);
+        ledger.awaitConfirmed(ledger.submit(new Operation.RetireCommittee(7), issuer).height());
+        NetworkId networkId = ledger.keys.networkId;
+        Input input = new Input(funded.getFundedLocks(networkId).getFirst().computeId(networkId), 0, 50);
+        Spend spend = new Spend(networkId, owner.getPublicKey(), 7, List.of(input), new Payee.Account(owner.getPublicKey()), new PaymentId(0, 0, 0));
+
+        assertThat(ledger.submit(funding, owner).outcome()).isEqualTo(Outcome.INVALID_TERMS);
+        assertThat(ledger.submit(new Certificate(spend.sign(owner), List.of(Vote.sign(networkId, spend.id(), newcomer)))).outcome()).isEqualTo(Outcome.SETTLED);
+        assertThat(ledger.<Registry>call(callback -> ledger.client.getRegistry(2, callback)))
+                .isEqualTo(new Registry(List.of(ledger.keys.committee, committee), List.of(7), List.of(record), List.of()));
+    }
+
+    private Outcome submitAsIssuer(Operation operation) {
+        return ledger.submit(operation, issuer).outcome();
+    }
+}
