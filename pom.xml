@@ -11,6 +11,7 @@
   <modules>
     <module>protocol</module>
     <module>runtime</module>
+    <module>runtime-simulated</module>
     <module>client</module>
     <module>guarantor</module>
     <module>ledger</module>
