@@ -1,5 +1,28 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Collections;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.crypto.Hash;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.ledger.LockIdPage;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.LockProof;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.LockTerms;
+import java.util.Map;
+import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.SpendValidator;
+import org.junit.jupiter.api.Test;
+
 import org.junit.jupiter.api.AfterEach;
 import org.signonce.protocol.TestNetwork;
 

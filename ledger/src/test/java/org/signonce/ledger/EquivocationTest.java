@@ -1,5 +1,24 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.api.ledger.Decision;
+import java.time.Duration;
+import org.signonce.protocol.Evidence;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.Vote;
+
 import org.junit.jupiter.api.AfterEach;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.TestNetwork;

@@ -1,5 +1,28 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.api.ledger.ExportPage;
+import java.util.function.Function;
+import org.signonce.protocol.crypto.Hash;
+import java.util.HashMap;
+import java.util.List;
+import org.signonce.protocol.Lock;
+import java.util.Map;
+import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionSummary;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import java.util.Set;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Totals;
+
 /** Replays the exported batches as docs/protocol/ledger.md specifies them, and checks them against their headers. */
 final class ExportAudit {
     private static final Domain ENTRIES_DOMAIN = new Domain("ledger/entries");

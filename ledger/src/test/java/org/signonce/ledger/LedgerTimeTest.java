@@ -1,5 +1,15 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeEach;
+import java.time.Duration;
+import org.signonce.runtime.rpc.Endpoint;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class LedgerTimeTest {
     private static final long MIN_GAP_NANOS = (long) (SimulatedLedger.INTERVAL.toNanos() / 1.05);
 

@@ -1,5 +1,25 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.runtime.simulated.DelayRange;
+import java.time.Duration;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import java.util.List;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.crypto.SigningKey;
+import org.junit.jupiter.api.Test;
+
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 
 class OverloadTest {

@@ -1,5 +1,33 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.protocol.Certificate;
+import java.util.function.Consumer;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.runtime.simulated.DelayRange;
+import java.time.Duration;
+import org.signonce.protocol.crypto.Hash;
+import java.util.HashMap;
+import org.signonce.protocol.Input;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.ledger.LockStatus;
+import java.util.stream.LongStream;
+import java.util.Map;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.signonce.protocol.api.ledger.Operation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.signonce.protocol.Payee;
+import java.util.random.RandomGenerator;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import java.util.stream.Stream;
+
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.TestNetwork;
 

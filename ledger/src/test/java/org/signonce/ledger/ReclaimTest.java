@@ -1,5 +1,19 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.signonce.protocol.Certificate;
+import java.util.Collections;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.runtime.simulated.DelayRange;
+import java.time.Duration;
+import java.util.List;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.SigningKey;
+import org.junit.jupiter.api.Test;
+
 import org.junit.jupiter.api.AfterEach;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 

@@ -1,5 +1,23 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.api.ledger.Decision;
+import java.time.Duration;
+import org.signonce.protocol.rpc.ErrorCode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.signonce.protocol.api.ledger.LockStatus;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.protocol.Spend;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 
 class RecoveryTest {

@@ -1,5 +1,25 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Input;
+import java.util.List;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.Spend;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.Vote;
+
 class RegistrationTest {
     private final SimulatedLedger ledger = new SimulatedLedger();
     private final SigningKey issuer = ledger.keys.issuerKey;

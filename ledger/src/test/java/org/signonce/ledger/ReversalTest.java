@@ -1,5 +1,16 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.signonce.protocol.api.ledger.Decision;
+import java.util.List;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.crypto.SigningKey;
+import org.junit.jupiter.api.Test;
+
 import org.junit.jupiter.api.AfterEach;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 

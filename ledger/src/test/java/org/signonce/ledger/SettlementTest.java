@@ -1,5 +1,28 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import java.util.Collections;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
+import java.util.List;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.crypto.SigningKey;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 import org.junit.jupiter.api.AfterEach;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 

@@ -1,5 +1,46 @@
 package org.signonce.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import java.util.ArrayList;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.protocol.Certificate;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import org.signonce.protocol.api.ledger.Decision;
+import java.time.Duration;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.Environment;
+import org.signonce.protocol.crypto.Hash;
+import java.util.HashMap;
+import org.signonce.protocol.Input;
+import java.util.stream.IntStream;
+import org.signonce.client.ledger.LedgerClient;
+import java.util.List;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.LockTerms;
+import java.util.Map;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import java.util.stream.Stream;
+import org.signonce.protocol.Vote;
+
 import org.signonce.protocol.TestNetwork;
 
 /** A mirrored, partitioned ledger in the simulator, with a client and blocking helpers. */

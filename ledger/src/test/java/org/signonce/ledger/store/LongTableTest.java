@@ -1,5 +1,9 @@
 package org.signonce.ledger.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class LongTableTest {
     @Test
     void frozenChunksIgnoreLaterWrites() {

@@ -1,5 +1,11 @@
 package org.signonce.ledger.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 class RowIndexTest {
     @Test
     void agreesWithAMapUnderRandomInsertionsAndRemovals() {
