@@ -1,0 +1,148 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionSummary;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.Totals;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** Replays the exported batches as docs/protocol/ledger.md specifies them, and checks them against their headers. */
+final class ExportAudit {
+    private static final Domain ENTRIES_DOMAIN = new Domain("ledger/entries");
+
+    final Map<Hash, Decision> certificateDecisions = new HashMap<>();
+    final Map<PublicKey, Long> balances = new HashMap<>();
+
+    private final SimulatedLedger ledger;
+    private final NetworkId networkId;
+    private final Map<Hash, Long> unspentByLock = new HashMap<>();
+    private long issuedTotal;
+    private long bondTotal;
+
+    /** Audits every batch up to the newest one. */
+    ExportAudit(SimulatedLedger ledger) {
+        this.ledger = ledger;
+        networkId = ledger.keys.networkId;
+        long lastHeight = ledger.getSealedHeight() + 1;
+        ledger.awaitConfirmed(lastHeight);
+        Hash previousHash = Hash.ZERO;
+        for (long height = 0; height <= lastHeight; height++) {
+            previousHash = auditBatch(height, previousHash);
+        }
+    }
+
+    private Hash auditBatch(long height, Hash previousHash) {
+        SealedBatch batch = ledger.call(callback -> ledger.client.getBatch(0, height, callback));
+        assertThat(batch.header().verify(ledger.parameters)).isTrue();
+        assertThat(batch.header().header())
+                .isEqualTo(SealedBatch.createHeader(ledger.parameters, height, previousHash, batch.summaries()));
+        for (int partition = 0; partition < batch.summaries().size(); partition++) {
+            auditPartition(partition, height, batch.summaries().get(partition));
+        }
+        assertThat(sumTotals(batch, Totals::issued)).isEqualTo(issuedTotal);
+        assertThat(sumTotals(batch, Totals::bonds)).isEqualTo(bondTotal);
+        assertThat(sumTotals(batch, Totals::accounts)).isEqualTo(sumNonNegative(balances));
+        assertThat(sumTotals(batch, Totals::locks)).isEqualTo(sumNonNegative(unspentByLock));
+        assertThat(sumTotals(batch, Totals::netSent)).isZero();
+        return batch.header().header().computeHash(networkId);
+    }
+
+    private void auditPartition(int partition, long height, PartitionSummary summary) {
+        ByteWriter operations = new ByteWriter();
+        ByteWriter credits = new ByteWriter();
+        List<Hash> lockIds = new ArrayList<>();
+        int cursor = 0;
+        do {
+            int pageCursor = cursor;
+            ExportPage page =
+                    ledger.call(callback -> ledger.client.exportBatch(partition, height, pageCursor, callback));
+            ByteReader reader = new ByteReader(networkId, page.entries());
+            while (reader.getRemaining() > 0) {
+                byte[] entry = reader.readBytes("entry", Integer.MAX_VALUE);
+                (entry[0] < 32 ? operations : credits).writeBytes(entry);
+                applyEntry(new ByteReader(networkId, entry), height, lockIds);
+            }
+            cursor = page.nextCursor();
+        } while (cursor != 0);
+        assertThat(summary.operationsHash()).isEqualTo(networkId.hash(ENTRIES_DOMAIN, operations));
+        assertThat(summary.creditsHash()).isEqualTo(networkId.hash(ENTRIES_DOMAIN, credits));
+        assertThat(summary.lockRoot())
+                .isEqualTo(MerkleTree.build(networkId, lockIds).getRoot());
+    }
+
+    private void applyEntry(ByteReader entry, long height, List<Hash> lockIds) {
+        int tag = entry.readByte();
+        switch (tag) {
+            case 1 -> applySpend(entry, height);
+            case 2, 3, 4, 5, 8, 9, 10, 11 -> applyMovement(tag, entry);
+            case 32 -> balances.merge(PublicKey.readFrom(entry), entry.readVarint(), Long::sum);
+            case 33 -> {
+                Lock lock = Lock.readFrom(entry);
+                lockIds.add(lock.computeId(networkId));
+                assertThat(unspentByLock.put(lockIds.getLast(), lock.amount())).isNull();
+            }
+            case 34 -> {
+                entry.skip(PublicKey.BYTES);
+                bondTotal += entry.readVarint();
+            }
+            default -> assertThat(tag).isIn(6, 7, 35, 36, 37, 38, 39);
+        }
+    }
+
+    private void applyMovement(int tag, ByteReader entry) {
+        Hash id = Hash.readFrom(entry);
+        PublicKey key = PublicKey.readFrom(entry);
+        entry.skip(Set.of(3, 5, 8, 10).contains(tag) ? PublicKey.BYTES : 0);
+        long amount = entry.readVarint();
+        switch (tag) {
+            case 2 -> {
+                issuedTotal += amount;
+                balances.merge(key, amount, Long::sum);
+            }
+            case 9 -> assertThat(unspentByLock.remove(id)).isEqualTo(amount);
+            case 10, 11 -> bondTotal -= amount;
+            default -> balances.merge(key, -amount, Long::sum);
+        }
+    }
+
+    private void applySpend(ByteReader entry, long height) {
+        Outcome outcome = Outcome.readFrom(entry);
+        assertThat(Long.bitCount(entry.readVarint())).isGreaterThanOrEqualTo(ledger.keys.committee.threshold());
+        Spend spend = entry.readFully(Spend::readFrom);
+        assertThat(certificateDecisions.put(spend.id(), new Decision(outcome, height)))
+                .isNull();
+        if (outcome != Outcome.CLAIMED && outcome != Outcome.CLAIM_VOIDED) {
+            spend.inputs().forEach(input -> unspentByLock.merge(input.lockId(), -input.amount(), Long::sum));
+        }
+    }
+
+    private static long sumTotals(SealedBatch batch, Function<Totals, Long> field) {
+        return batch.summaries().stream()
+                .map(PartitionSummary::totals)
+                .map(field)
+                .reduce(0L, Long::sum);
+    }
+
+    private static long sumNonNegative(Map<?, Long> amounts) {
+        assertThat(amounts.values()).allMatch(amount -> amount >= 0);
+        return amounts.values().stream().reduce(0L, Long::sum);
+    }
+}

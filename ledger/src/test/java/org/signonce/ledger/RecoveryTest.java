@@ -1,0 +1,143 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+
+class RecoveryTest {
+    private final SimulatedLedger ledger = new SimulatedLedger();
+    private final SigningKey merchant = ledger.keys.createKey();
+    private final OwnedLock lock = ledger.fundLock(5000);
+    private final SimulatedMachine primary = ledger.getPrimary(ledger.getPartition(lock));
+    private final SimulatedMachine mirror = ledger.getMirror(ledger.getPartition(lock));
+    private final Map<Spend, Decision> receipts = new LinkedHashMap<>();
+
+    @Test
+    void receiptsSurviveTheDestructionOfEachDiskInTurn() {
+        for (SimulatedMachine machine : List.of(primary, mirror, primary)) {
+            pay(20);
+            ledger.destroyDisk(machine);
+            ledger.start(machine);
+            ledger.awaitReady();
+        }
+
+        assertReceiptsHold();
+    }
+
+    @Test
+    void primaryWithAnOldDiskAnswersNothingUntilItHasReconciled() {
+        pay(20);
+        SimulatedDisk backup = primary.getDisk().copyDurable();
+        pay(20);
+        mirror.kill();
+        primary.kill();
+        primary.replaceDisk(backup);
+        ledger.start(primary);
+
+        CallResult<LockStatus> early =
+                ledger.tryCall(callback -> ledger.client.getLock(0, lock.owner(), lock.id(), callback));
+        ledger.start(mirror);
+
+        assertThat(early).extracting("code").isEqualTo(ErrorCode.UNAVAILABLE);
+        assertReceiptsHold();
+    }
+
+    @Test
+    void noReceiptIsIssuedWhileTheMirrorIsCutOff() {
+        ledger.simulation.getNetwork().isolate(List.of(mirror.getEndpoint()));
+        Certificate certificate = ledger.certify(ledger.createSpend(lock, 0, 10, merchant));
+
+        CallResult<List<Decision>> result =
+                ledger.tryCall(callback -> ledger.client.submitCertificates(List.of(certificate), callback));
+        ledger.simulation.getNetwork().heal();
+
+        assertThat(result).extracting("code").isEqualTo(ErrorCode.UNAVAILABLE);
+        receipts.put(certificate.spend(), ledger.submit(certificate));
+        assertReceiptsHold();
+    }
+
+    @Test
+    void primaryHaltsIfBothDisksAreLost() {
+        ledger.destroyDisk(primary);
+        ledger.destroyDisk(mirror);
+        primary.setHaltAllowed(true);
+        ledger.start(primary);
+        ledger.start(mirror);
+
+        ledger.simulation.runUntil(() -> !primary.isRunning(), Duration.ofMinutes(1));
+
+        assertThat(primary.getHaltReason().orElseThrow()).contains("no copy of the log");
+    }
+
+    @Test
+    void primaryHaltsIfTheLogsHaveDiverged() {
+        SimulatedDisk commonPrefix = primary.getDisk().copyDurable();
+        SimulatedDisk mirrorPrefix = mirror.getDisk().copyDurable();
+        pay(3);
+        SimulatedDisk abandonedBranch = primary.getDisk().copyDurable();
+        restartWithDisk(mirror, mirrorPrefix);
+        restartWithDisk(primary, commonPrefix);
+        pay(5);
+
+        primary.setHaltAllowed(true);
+        restartWithDisk(primary, abandonedBranch);
+        ledger.simulation.runUntil(() -> !primary.isRunning(), Duration.ofMinutes(1));
+
+        assertThat(primary.getHaltReason().orElseThrow()).contains("diverged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger-history", "ledger-state"})
+    void lostDerivedFileIsRebuiltFromTheLog(String filePrefix) {
+        pay(40);
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
+        primary.kill();
+        List<String> files = primary.getDisk().listFiles().stream()
+                .filter(name -> name.startsWith(filePrefix))
+                .toList();
+        assertThat(files).isNotEmpty();
+        files.forEach(primary.getDisk()::delete);
+
+        ledger.start(primary);
+
+        assertReceiptsHold();
+    }
+
+    private void restartWithDisk(SimulatedMachine machine, SimulatedDisk disk) {
+        machine.kill();
+        machine.replaceDisk(disk);
+        ledger.start(machine);
+    }
+
+    private void pay(int count) {
+        for (int index = 0; index < count; index++) {
+            Certificate certificate = ledger.certify(ledger.createSpend(lock, receipts.size() * 10L, 10, merchant));
+            receipts.put(certificate.spend(), ledger.submit(certificate));
+        }
+    }
+
+    private void assertReceiptsHold() {
+        ExportAudit audit = new ExportAudit(ledger);
+        receipts.forEach((spend, decision) -> {
+            assertThat(ledger.getSpendStatus(spend).certificate()).isEqualTo(decision);
+            assertThat(audit.certificateDecisions).containsEntry(spend.id(), decision);
+        });
+        assertThat(ledger.getBalance(merchant)).isEqualTo(10L * receipts.size());
+    }
+}

@@ -1,0 +1,276 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+
+/** A mirrored, partitioned ledger in the simulator, with a client and blocking helpers. */
+final class SimulatedLedger {
+    static final long INTERVAL_MILLIS = 1000;
+    static final Duration INTERVAL = Duration.ofMillis(INTERVAL_MILLIS);
+    static final int CLAIM_WINDOW_BATCHES = 3;
+    static final long DISTANT_HEIGHT = 1_000_000;
+
+    /** Frequent snapshots and long index chains exercise the paths that production reaches only after hours. */
+    private static final LedgerConfig CONFIG =
+            new LedgerConfig(CLAIM_WINDOW_BATCHES * INTERVAL_MILLIS, 1 << 20, 4096, 16);
+
+    /** A lock and its owner's key. */
+    record OwnedLock(SigningKey ownerKey, Lock lock, Hash id) {
+        PublicKey owner() {
+            return lock.owner();
+        }
+
+        Input range(long offset, long amount) {
+            return new Input(id, offset, amount);
+        }
+    }
+
+    final TestNetwork keys;
+    final NetworkParameters parameters;
+    final NetworkDirectory directory;
+    final Simulation simulation;
+    final Environment clientEnvironment;
+    final LedgerClient client;
+    final List<SimulatedMachine> machines = new ArrayList<>();
+    private final Map<SimulatedMachine, LedgerNode> nodes = new HashMap<>();
+
+    SimulatedLedger() {
+        this(new TestNetwork(1), 1, 3, 1);
+    }
+
+    SimulatedLedger(TestNetwork keys, long seed, int partitionCount, int confirmationDepth) {
+        this.keys = keys;
+        parameters = new NetworkParameters(
+                keys.networkId,
+                keys.ledgerKey.getPublicKey(),
+                keys.issuerKey.getPublicKey(),
+                Simulation.START_WALL_MILLIS,
+                INTERVAL_MILLIS,
+                confirmationDepth,
+                100 * INTERVAL_MILLIS,
+                1000 * INTERVAL_MILLIS);
+        List<NetworkDirectory.LedgerPartition> partitions = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new NetworkDirectory.LedgerPartition(
+                        new Endpoint("ledger", "primary-" + index, 7000),
+                        new Endpoint("ledger", "mirror-" + index, 7000)))
+                .toList();
+        directory = new NetworkDirectory(
+                parameters, List.of(), List.of(), List.of(keys.committee), partitions, List.of(), List.of());
+        simulation = new Simulation(seed, keys.networkId);
+        for (NetworkDirectory.LedgerPartition partition : partitions) {
+            machines.add(simulation.addMachine(partition.primary()));
+            machines.add(simulation.addMachine(partition.mirror()));
+        }
+        for (SimulatedMachine machine : machines) {
+            simulation.awaitCompletion(onDurable ->
+                    LedgerNode.initialize(machine.boot().getStorage(), directory, machine.getEndpoint(), onDurable));
+            machine.kill();
+        }
+        machines.forEach(this::start);
+        clientEnvironment = simulation.addClientMachine("client").boot();
+        client = new LedgerClient(clientEnvironment, directory);
+        awaitReady();
+    }
+
+    SimulatedMachine getPrimary(int partition) {
+        return machines.get(2 * partition);
+    }
+
+    SimulatedMachine getMirror(int partition) {
+        return machines.get(2 * partition + 1);
+    }
+
+    LedgerNode getNode(SimulatedMachine machine) {
+        return nodes.get(machine);
+    }
+
+    void start(SimulatedMachine machine) {
+        nodes.remove(machine);
+        machine.boot(environment -> {
+            LedgerNode node = new LedgerNode(environment, CONFIG, directory, keys.ledgerKey, machine.getEndpoint());
+            nodes.put(machine, node);
+            node.start();
+        });
+    }
+
+    /** Stops {@code machine} and gives it an empty disk, initialized as a replacement. */
+    void destroyDisk(SimulatedMachine machine) {
+        machine.losePower();
+        machine.replaceDisk(new SimulatedDisk());
+        simulation.awaitCompletion(
+                onDurable -> LedgerNode.initializeReplacement(machine.boot().getStorage(), onDurable));
+        machine.kill();
+    }
+
+    boolean isReady(SimulatedMachine machine) {
+        return machine.isRunning()
+                && nodes.containsKey(machine)
+                && nodes.get(machine).isReady();
+    }
+
+    void awaitReady() {
+        simulation.runUntil(() -> machines.stream().allMatch(this::isReady), Duration.ofMinutes(2));
+    }
+
+    <R> CallResult<R> tryCall(Consumer<Consumer<CallResult<R>>> call) {
+        return simulation.await(call);
+    }
+
+    <R> R call(Consumer<Consumer<CallResult<R>>> call) {
+        return tryCall(call).getOrThrow();
+    }
+
+    Decision submit(SignedOperation operation) {
+        return call(callback -> client.submitOperation(operation, callback));
+    }
+
+    Decision submit(Operation operation, SigningKey signerKey) {
+        return submit(client.signOperation(operation, signerKey));
+    }
+
+    Decision submit(Certificate certificate) {
+        return submit(List.of(certificate)).getFirst();
+    }
+
+    List<Decision> submit(List<Certificate> certificates) {
+        return call(callback -> client.submitCertificates(certificates, callback));
+    }
+
+    SigningKey createAccount(long balance) {
+        SigningKey key = keys.createKey();
+        assertThat(submit(new Operation.Issue(key.getPublicKey(), balance), keys.issuerKey)
+                        .outcome())
+                .isEqualTo(Outcome.APPLIED);
+        return key;
+    }
+
+    LockTerms createTerms(PublicKey owner, long fallbackHeight) {
+        return new LockTerms(owner, 0, parameters.getBatchTimeMillis(fallbackHeight));
+    }
+
+    OwnedLock fundLock(long amount) {
+        return fundLocks(List.of(keys.createKey()), amount, DISTANT_HEIGHT).getFirst();
+    }
+
+    /** Creates one lock per key and waits until they are confirmed. */
+    List<OwnedLock> fundLocks(List<SigningKey> ownerKeys, long amount, long fallbackHeight) {
+        SigningKey payerKey = createAccount(amount * ownerKeys.size());
+        List<OwnedLock> locks = new ArrayList<>();
+        for (int first = 0; first < ownerKeys.size(); first += Operation.FundLocks.MAX_LOCKS) {
+            List<LockOrder> orders = ownerKeys.stream()
+                    .skip(first)
+                    .limit(Operation.FundLocks.MAX_LOCKS)
+                    .map(key -> new LockOrder(createTerms(key.getPublicKey(), fallbackHeight), amount))
+                    .toList();
+            SignedOperation funding = client.signOperation(new Operation.FundLocks(orders), payerKey);
+            assertThat(submit(funding).outcome()).isEqualTo(Outcome.APPLIED);
+            for (Lock lock : funding.getFundedLocks(keys.networkId)) {
+                locks.add(new OwnedLock(ownerKeys.get(locks.size()), lock, lock.computeId(keys.networkId)));
+            }
+        }
+        awaitConfirmed(getSealedHeight() + 2);
+        return locks;
+    }
+
+    SignedSpend createSpend(SigningKey ownerKey, Payee payee, Input... inputs) {
+        List<Input> sorted =
+                Stream.of(inputs).sorted(Comparator.comparing(Input::lockId)).toList();
+        return new Spend(
+                        keys.networkId,
+                        ownerKey.getPublicKey(),
+                        0,
+                        sorted,
+                        payee,
+                        PaymentId.createRandom(1, keys.random))
+                .sign(ownerKey);
+    }
+
+    SignedSpend createSpend(OwnedLock lock, long offset, long amount, SigningKey payeeKey) {
+        return createSpend(lock.ownerKey(), new Payee.Account(payeeKey.getPublicKey()), lock.range(offset, amount));
+    }
+
+    /** Certifies {@code spend} with the votes of the given members, or of the first quorum if there are none. */
+    Certificate certify(SignedSpend spend, int... memberIndexes) {
+        IntStream members = memberIndexes.length == 0
+                ? IntStream.range(0, keys.committee.threshold())
+                : IntStream.of(memberIndexes);
+        return new Certificate(
+                spend,
+                members.mapToObj(index -> Vote.sign(keys.networkId, spend.id(), keys.operatorKeys.get(index)))
+                        .toList());
+    }
+
+    long getSealedHeight() {
+        return this.<PartitionStatus>call(callback -> client.getStatus(0, callback))
+                .getSealedHeight();
+    }
+
+    /** Waits until every partition knows that batch {@code height} is confirmed. */
+    void awaitConfirmed(long height) {
+        for (int partition = 0; partition < directory.ledgerPartitions().size(); partition++) {
+            int index = partition;
+            this.<PartitionStatus>call(callback -> client.awaitConfirmed(index, height, callback));
+        }
+    }
+
+    AccountStatus getAccount(PublicKey account) {
+        return call(callback -> client.getAccount(account, callback));
+    }
+
+    long getBalance(SigningKey key) {
+        return getAccount(key.getPublicKey()).balance();
+    }
+
+    LockStatus getLock(Lock lock) {
+        return call(
+                callback -> client.getLock(lock.committeeId(), lock.owner(), lock.computeId(keys.networkId), callback));
+    }
+
+    SpendStatus getSpendStatus(Spend spend) {
+        return call(callback -> client.getSpendStatus(spend, callback));
+    }
+
+    int getPartition(OwnedLock lock) {
+        return client.getRouting().getLockPartition(0, lock.owner());
+    }
+}

@@ -1,0 +1,30 @@
+package org.signonce.ledger.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RowIndexTest {
+    @Test
+    void agreesWithAMapUnderRandomInsertionsAndRemovals() {
+        Random random = new Random(1);
+        RowIndex index = new RowIndex(random.nextLong());
+        Set<Integer> presentRows = new HashSet<>();
+        for (int step = 0; step < 200_000; step++) {
+            int row = random.nextInt(20_000);
+            // Three rows share each hash, so only the key comparison tells them apart.
+            long keyHash = row / 3;
+            assertThat(index.find(keyHash, candidate -> candidate == row))
+                    .isEqualTo(presentRows.contains(row) ? row : RowIndex.NO_ROW);
+            if (presentRows.add(row)) {
+                index.add(keyHash, row);
+            } else {
+                presentRows.remove(row);
+                index.remove(keyHash, row);
+            }
+        }
+    }
+}
