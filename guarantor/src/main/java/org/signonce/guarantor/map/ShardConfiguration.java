@@ -44,6 +44,11 @@ public record ShardConfiguration(KeyRange range, long epoch, List<Member> member
         return epoch == 0;
     }
 
+    /** Returns the keys of this shard that are in {@code other}, which must overlap it. */
+    public KeyRange intersect(KeyRange other) {
+        return new KeyRange(Math.max(range.start(), other.start()), Math.min(range.end(), other.end()));
+    }
+
     public List<String> getNodeIds() {
         return members.stream().map(Member::nodeId).toList();
     }

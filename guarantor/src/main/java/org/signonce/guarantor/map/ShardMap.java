@@ -114,11 +114,13 @@ public record ShardMap(long version, List<NodeEntry> nodes, List<ShardConfigurat
         return nodes.stream().filter(node -> node.nodeId().equals(nodeId)).findFirst();
     }
 
-    /** Returns the endpoint of a node that must be in this map. */
+    /** Returns a node that must be in this map. */
+    public NodeEntry getNode(String nodeId) {
+        return findNode(nodeId).orElseThrow(() -> new IllegalArgumentException("unknown nodeId " + nodeId));
+    }
+
     public Endpoint getEndpoint(String nodeId) {
-        return findNode(nodeId)
-                .orElseThrow(() -> new IllegalArgumentException("unknown nodeId " + nodeId))
-                .endpoint();
+        return getNode(nodeId).endpoint();
     }
 
     /** Returns the public part of this map. A shard without members is routed to the first node, which refuses. */

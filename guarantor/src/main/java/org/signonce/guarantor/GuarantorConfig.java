@@ -1,0 +1,38 @@
+package org.signonce.guarantor;
+
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.runtime.rpc.Network;
+
+/**
+ * The tuning of one guarantor node. A configuration file overrides keys of {@link #DEFAULTS}. No value affects safety.
+ *
+ * @param maxQueuedSpends the number of spends awaiting validation, or one shard's replication, at which more are refused
+ * @param maxQueueDelayMillis how long a request may await validation before it is refused
+ * @param validationParallelism the largest number of batches that are validated at the same time
+ * @param replicationTimeoutMillis how long a primary waits for a backup
+ * @param pageBytes the size of one page of a copy or checkpoint, which bounds the delay that either adds to a vote
+ * @param checkpointMinLogBytes the log size below which no checkpoint starts
+ * @param checkpointBytesPerSecond the rate at which a checkpoint writes
+ */
+public record GuarantorConfig(
+        int maxQueuedSpends,
+        int maxQueueDelayMillis,
+        int validationParallelism,
+        int replicationTimeoutMillis,
+        int pageBytes,
+        long checkpointMinLogBytes,
+        long checkpointBytesPerSecond) {
+    public static final GuarantorConfig DEFAULTS =
+            new GuarantorConfig(16_384, 2_000, 4, 3_000, 256 << 10, 256L << 20, 16L << 20);
+
+    public GuarantorConfig {
+        Arguments.requireInRange("max_queued_spends", maxQueuedSpends, 2L * VoteRequest.MAX_PAYMENTS, 1 << 20);
+        Arguments.requirePositive("max_queue_delay_millis", maxQueueDelayMillis);
+        Arguments.requirePositive("validation_parallelism", validationParallelism);
+        Arguments.requirePositive("replication_timeout_millis", replicationTimeoutMillis);
+        Arguments.requireInRange("page_bytes", pageBytes, 1, Network.MAX_MESSAGE_BYTES / 2);
+        Arguments.requirePositive("checkpoint_min_log_bytes", checkpointMinLogBytes);
+        Arguments.requirePositive("checkpoint_bytes_per_second", checkpointBytesPerSecond);
+    }
+}

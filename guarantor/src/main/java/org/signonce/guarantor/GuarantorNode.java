@@ -1,0 +1,140 @@
+package org.signonce.guarantor;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.map.Member;
+import org.signonce.guarantor.map.ShardMapStore;
+import org.signonce.guarantor.member.ExpiryService;
+import org.signonce.guarantor.member.MemberService;
+import org.signonce.guarantor.member.NodeStatus;
+import org.signonce.guarantor.member.Replica;
+import org.signonce.guarantor.member.ReplicaSet;
+import org.signonce.guarantor.reconfiguration.Reconfigurer;
+import org.signonce.guarantor.store.Checkpointer;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.vote.VoteService;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.Node;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.storage.Storage;
+
+/**
+ * One node of a guarantor: the primary of some shards and a backup of others. A new process is a member of no
+ * configuration, whatever its disk holds, and signs only after a {@link Reconfigurer} has made it one.
+ */
+public final class GuarantorNode implements Node {
+    private record Components(LockStore store, ReplicaSet replicas, VoteService votes, Checkpointer checkpointer) {}
+
+    private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(10);
+
+    private final Environment environment;
+    private final GuarantorConfig config;
+    private final NetworkDirectory directory;
+    private final Member self;
+    private final SigningKey operatorKey;
+    private final ShardMapStore mapStore;
+    private @Nullable Components components;
+
+    public GuarantorNode(
+            Environment environment,
+            GuarantorConfig config,
+            NetworkDirectory directory,
+            String nodeId,
+            SigningKey operatorKey,
+            ShardMapStore mapStore) {
+        this.environment = environment;
+        this.config = config;
+        this.directory = directory;
+        this.self = new Member(nodeId, environment.getRandom().nextLong());
+        this.operatorKey = operatorKey;
+        this.mapStore = mapStore;
+    }
+
+    /** Prepares an empty data directory, for a new operator, a new node or a replaced disk alike. */
+    public static void initialize(Storage storage) {
+        LockStore.initialize(storage);
+    }
+
+    @Override
+    public void start() {
+        LockStore store = LockStore.open(environment, directory.parameters().networkId());
+        ReplicaSet replicas = new ReplicaSet(environment, config, store, self);
+        new MemberService(environment, config, store, replicas).start();
+        VoteService votes = new VoteService(environment, config, directory, operatorKey, store, replicas);
+        votes.start();
+        new ExpiryService(environment, directory, store, replicas).start();
+        Checkpointer checkpointer = new Checkpointer(environment, store, config);
+        checkpointer.start();
+        components = new Components(store, replicas, votes, checkpointer);
+        registerGauges(store, replicas);
+        mapStore.subscribe(replicas::applyMap);
+    }
+
+    /** Returns whether every shard has members, and this process serves each shard that names its node. */
+    @Override
+    public boolean isReady() {
+        return components != null && components.replicas().isCaughtUp();
+    }
+
+    @Override
+    public Map<String, Object> getStatus() {
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("node_id", self.nodeId());
+        status.put("incarnation", Long.toHexString(self.incarnation()));
+        if (components != null) {
+            NodeStatus nodeStatus = components.replicas().getStatus();
+            status.put("map_version", nodeStatus.mapVersion());
+            status.put("floor_millis", components.store().getFloorMillis());
+            status.put("lock_count", components.store().getTable().countLocks(KeyRange.ALL));
+            status.put("log_bytes", components.store().getLogBytes());
+            status.put("replicas", nodeStatus.replicas());
+        }
+        return status;
+    }
+
+    /** Refuses new votes and answers those in progress. Every acknowledged record is already durable. */
+    @Override
+    public void stop(Runnable onStopped) {
+        if (components != null) {
+            components.checkpointer().stop();
+            components.votes().stop();
+            awaitIdle(
+                    components.votes(),
+                    environment.getMonotonicMillis() + config.replicationTimeoutMillis(),
+                    onStopped);
+        } else {
+            environment.execute(onStopped);
+        }
+    }
+
+    private void awaitIdle(VoteService votes, long deadlineMillis, Runnable onIdle) {
+        if (votes.isIdle() || environment.getMonotonicMillis() >= deadlineMillis) {
+            environment.execute(onIdle);
+        } else {
+            environment.schedule(STOP_POLL_INTERVAL, () -> awaitIdle(votes, deadlineMillis, onIdle));
+        }
+    }
+
+    private void registerGauges(LockStore store, ReplicaSet replicas) {
+        Metrics metrics = environment.getMetrics();
+        LockTable table = store.getTable();
+        metrics.registerGauge(
+                "signonce_guarantor_locks", "Locks with records.", () -> (double) table.countLocks(KeyRange.ALL));
+        metrics.registerGauge(
+                "signonce_guarantor_table_bytes", "Size of the lock table.", () -> (double) table.getLiveBytes());
+        metrics.registerGauge(
+                "signonce_guarantor_log_bytes", "Log bytes that a restart reads.", () -> (double) store.getLogBytes());
+        metrics.registerGauge(
+                "signonce_guarantor_sealed_replicas",
+                "Configurations that this node has sealed and whose successor it has not seen.",
+                () -> (double) replicas.getReplicas().stream()
+                        .filter(Replica::isSealed)
+                        .count());
+    }
+}

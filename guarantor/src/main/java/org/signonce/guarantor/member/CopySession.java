@@ -1,0 +1,216 @@
+package org.signonce.guarantor.member;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.map.Member;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LogEntry;
+import org.signonce.guarantor.store.RangeSummary;
+import org.signonce.guarantor.store.ScanCursor;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Counter;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Responder;
+
+/**
+ * Copies one key range from one member of a parent configuration, in passes: the first reads every lock, and each later
+ * one reads the changes since the previous pass began. The session lives in memory, so a restart voids it.
+ */
+final class CopySession {
+    private static final long MAX_STEP_MILLIS = 500;
+    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(3);
+    private static final long MAX_PENDING_LOG_BYTES = 2 << 20;
+    private static final int MAX_VERIFICATION_FAILURES = 3;
+
+    private final Environment environment;
+    private final LockStore store;
+    private final Counter copiedBytesCounter;
+    private CopyRequest request;
+    private @Nullable Responder<CopyResponse> responder;
+    private long stepStartMillis;
+    private long stepLockCount;
+    private boolean reading;
+    private boolean closed;
+
+    private @Nullable Member sourceProcess;
+    private long afterSequence;
+    private ScanCursor cursor = ScanCursor.START;
+    private long passStartSequence;
+    private MemberState passStartState = MemberState.NOT_INSTALLED;
+    private long passBytes;
+    private int verificationFailureCount;
+    private @Nullable MemberState completeState;
+
+    CopySession(Environment environment, LockStore store, CopyRequest request) {
+        this.environment = environment;
+        this.store = store;
+        this.request = request;
+        this.copiedBytesCounter = environment
+                .getMetrics()
+                .getCounter("signonce_guarantor_copied_bytes_total", "Bytes of records copied from other nodes.");
+    }
+
+    CopyRequest getRequest() {
+        return request;
+    }
+
+    long getStepStartMillis() {
+        return stepStartMillis;
+    }
+
+    /** Returns the source's state during a complete, verified read, or null if there has been none. */
+    @Nullable
+    MemberState getCompleteState() {
+        return completeState;
+    }
+
+    /** Copies until the current pass ends or the step's time is up. Takes over from an unanswered earlier request. */
+    void runStep(CopyRequest newRequest, Responder<CopyResponse> newResponder) {
+        failStep(ErrorCode.UNAVAILABLE, "a later request took over the copy");
+        request = newRequest;
+        responder = newResponder;
+        stepStartMillis = environment.getMonotonicMillis();
+        stepLockCount = 0;
+        if (!reading) {
+            readPage();
+        }
+    }
+
+    void close() {
+        closed = true;
+        failStep(ErrorCode.FAILED_PRECONDITION, "the copy of range " + request.range() + " is void");
+    }
+
+    private void readPage() {
+        reading = !closed;
+        if (closed) {
+            return;
+        }
+        long startNanos = environment.getMonotonicNanos();
+        PageRequest pageRequest =
+                new PageRequest(request.parent(), request.range(), afterSequence, cursor, store.getFloorMillis());
+        environment
+                .getNetwork()
+                .call(request.source().endpoint(), MemberMethods.READ_PAGE, pageRequest, PAGE_TIMEOUT, result -> {
+                    reading = false;
+                    switch (result) {
+                        case CallResult.Success<PageResponse> success -> handlePage(success.value(), startNanos);
+                        case CallResult.Failure<PageResponse> failure ->
+                            failStep(
+                                    failure.code(),
+                                    "cannot read from %s: %s"
+                                            .formatted(request.source().nodeId(), failure.message()));
+                    }
+                });
+    }
+
+    private void handlePage(PageResponse response, long startNanos) {
+        if (closed) {
+            return;
+        }
+        if (!response.source().nodeId().equals(request.source().nodeId())
+                || response.state() == MemberState.NOT_INSTALLED) {
+            failStep(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "%s is not an installed member %s of shard %s"
+                            .formatted(
+                                    response.source(),
+                                    request.source().nodeId(),
+                                    request.parent().getId()));
+            return;
+        }
+        if (sourceProcess != null && !sourceProcess.equals(response.source())) {
+            restartCopy();
+            readPage();
+            return;
+        }
+        sourceProcess = response.source();
+        if (cursor.equals(ScanCursor.START)) {
+            passStartSequence = response.sequence();
+            passStartState = response.state();
+            passBytes = 0;
+        }
+        LogEntry.Locks locks = response.page().locks();
+        // Logged even if it changes nothing: the table may cover more than a replay of the log would.
+        store.write(locks);
+        stepLockCount += locks.lockCount();
+        passBytes += locks.content().length;
+        copiedBytesCounter.add(locks.content().length);
+        ScanCursor next = response.page().next();
+        if (next == null) {
+            finishPass(response.summary());
+        } else {
+            cursor = next;
+            awaitNextPage(locks.content().length, startNanos);
+        }
+    }
+
+    private void awaitNextPage(int pageBytes, long pageStartNanos) {
+        reading = true;
+        Runnable proceed = () -> {
+            reading = false;
+            if (environment.getMonotonicMillis() - stepStartMillis < MAX_STEP_MILLIS) {
+                readPage();
+            } else {
+                finishStep(CopyResponse.PASS_CONTINUES, false);
+            }
+        };
+        if (request.bytesPerSecond() > 0) {
+            Duration delay = Duration.ofSeconds(pageBytes)
+                    .dividedBy(request.bytesPerSecond())
+                    .minusNanos(environment.getMonotonicNanos() - pageStartNanos);
+            environment.schedule(delay.isNegative() ? Duration.ZERO : delay, () -> store.awaitDurable(proceed));
+        } else if (store.getPendingBytes() > MAX_PENDING_LOG_BYTES) {
+            store.awaitDurable(proceed);
+        } else {
+            proceed.run();
+        }
+    }
+
+    private void finishPass(@Nullable RangeSummary sourceSummary) {
+        afterSequence = passStartSequence;
+        cursor = ScanCursor.START;
+        if (passStartState == MemberState.SERVING || sourceSummary == null) {
+            finishStep(passBytes, false);
+            return;
+        }
+        RangeSummary summary = store.getTable().summarize(request.range(), sourceSummary.floorMillis());
+        if (summary.covers(sourceSummary)) {
+            verificationFailureCount = 0;
+            completeState = passStartState;
+            finishStep(passBytes, true);
+        } else if (++verificationFailureCount < MAX_VERIFICATION_FAILURES) {
+            // The source may have gained records from a copy of its own during the pass.
+            finishStep(passBytes, false);
+        } else {
+            restartCopy();
+            failStep(
+                    ErrorCode.INTERNAL,
+                    "the copy of range %s has %s, but its source %s has %s"
+                            .formatted(
+                                    request.range(), summary, request.source().nodeId(), sourceSummary));
+        }
+    }
+
+    private void restartCopy() {
+        sourceProcess = null;
+        afterSequence = 0;
+        cursor = ScanCursor.START;
+        verificationFailureCount = 0;
+    }
+
+    private void finishStep(long finishedPassBytes, boolean complete) {
+        if (responder != null) {
+            responder.respond(new CopyResponse(stepLockCount, finishedPassBytes, complete));
+            responder = null;
+        }
+    }
+
+    private void failStep(ErrorCode code, String message) {
+        if (responder != null) {
+            responder.fail(code, message);
+            responder = null;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.signonce.guarantor.member;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.protocol.KeyRange;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * Raises the floor to the signed time of the ledger's newest batch, replicates it, and then deletes the locks below the
+ * floor that all members hold. While the ledger is unreachable nothing is deleted and votes continue.
+ */
+public final class ExpiryService {
+    private static final long MIN_ROUND_INTERVAL_MILLIS = 1_000;
+    private static final int LOCKS_PER_STEP = 2_048;
+    private static final Duration STEP_DELAY = Duration.ofMillis(2);
+
+    private final Environment environment;
+    private final LockStore store;
+    private final ReplicaSet replicas;
+    private final LedgerClient ledger;
+    private final int partitionCount;
+    private final Duration roundInterval;
+
+    public ExpiryService(Environment environment, NetworkDirectory directory, LockStore store, ReplicaSet replicas) {
+        this.environment = environment;
+        this.store = store;
+        this.replicas = replicas;
+        this.ledger = new LedgerClient(environment, directory);
+        this.partitionCount = directory.ledgerPartitions().size();
+        this.roundInterval = Duration.ofMillis(
+                Math.max(MIN_ROUND_INTERVAL_MILLIS, directory.parameters().batchIntervalMillis()));
+    }
+
+    public void start() {
+        int partition = partitionCount == 0 ? -1 : environment.getRandom().nextInt(partitionCount);
+        runRound(partition);
+    }
+
+    private void runRound(int partition) {
+        replicas.deleteUnassignedRanges();
+        if (partition >= 0) {
+            ledger.getTimeMillis(partition, result -> {
+                if (result instanceof CallResult.Success<Long> success) {
+                    raiseFloor(success.value());
+                }
+            });
+        }
+        // Every partition reports the same time, and none answers with a new one while any is down.
+        sweepReplicas(
+                new ArrayDeque<>(replicas.getReplicas()),
+                null,
+                () -> environment.schedule(roundInterval, () -> runRound(partition)));
+    }
+
+    private void raiseFloor(long ledgerTimeMillis) {
+        store.raiseFloor(ledgerTimeMillis);
+        for (Replica replica : replicas.getReplicas()) {
+            ShardPrimary primary = replica.getPrimary();
+            // A shard without locks has nothing to delete, so an idle node need not write.
+            if (primary != null
+                    && store.getTable().countLocks(replica.getShardId().range()) > 0) {
+                primary.writeEmpty();
+            }
+        }
+    }
+
+    private void sweepReplicas(Deque<Replica> pending, @Nullable KeyRange remainingKeys, Runnable onFinished) {
+        Replica replica = pending.peek();
+        if (replica == null) {
+            onFinished.run();
+            return;
+        }
+        KeyRange nextKeys = store.getTable()
+                .sweep(
+                        remainingKeys == null ? replica.getShardId().range() : remainingKeys,
+                        replica.getCommittedFloorMillis(),
+                        LockStore.getTimeSeconds(environment),
+                        LOCKS_PER_STEP);
+        if (nextKeys == null) {
+            pending.remove();
+        }
+        environment.schedule(STEP_DELAY, () -> sweepReplicas(pending, nextKeys, onFinished));
+    }
+}

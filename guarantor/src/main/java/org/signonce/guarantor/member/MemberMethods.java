@@ -1,0 +1,49 @@
+package org.signonce.guarantor.member;
+
+import org.signonce.guarantor.map.Member;
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.map.ShardMap;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+
+/** The methods that the nodes of one operator call on one another. Each is idempotent. */
+public final class MemberMethods {
+    public static final Method<Empty, NodeStatus> STATUS =
+            createMethod(110, "status", Empty.CODEC, Codec.of(NodeStatus::readFrom));
+
+    /** Succeeds once the records are fsynced by a member that has not sealed the configuration. */
+    public static final Method<ReplicateRequest, Empty> REPLICATE =
+            createMethod(111, "replicate", Codec.of(ReplicateRequest::readFrom), Empty.CODEC);
+
+    /** Returns the node's state for an activated configuration. */
+    public static final Method<ShardConfiguration, MemberState> INSPECT =
+            createMethod(112, "inspect", Codec.of(ShardConfiguration::readFrom), MemberState.CODEC);
+
+    /** Seals an activated configuration for good and returns the node's state for it. */
+    public static final Method<ShardConfiguration, MemberState> SEAL =
+            createMethod(113, "seal", Codec.of(ShardConfiguration::readFrom), MemberState.CODEC);
+
+    /** Returns one page of records to a new member. */
+    public static final Method<PageRequest, PageResponse> READ_PAGE =
+            createMethod(114, "read_page", Codec.of(PageRequest::readFrom), Codec.of(PageResponse::readFrom));
+
+    /** Makes a new member copy records for a bounded time; the next call resumes the copy. */
+    public static final Method<CopyRequest, CopyResponse> COPY =
+            createMethod(115, "copy", Codec.of(CopyRequest::readFrom), Codec.of(CopyResponse::readFrom));
+
+    /** Makes a new member with complete copies fsync an install record; returns the process that acknowledges. */
+    public static final Method<InstallRequest, Member> INSTALL =
+            createMethod(116, "install", Codec.of(InstallRequest::readFrom), Codec.of(Member::readFrom));
+
+    /** Delivers a committed shard map. */
+    public static final Method<ShardMap, Empty> PUBLISH_MAP =
+            createMethod(117, "publish_map", ShardMap.CODEC, Empty.CODEC);
+
+    private MemberMethods() {}
+
+    private static <Q, R> Method<Q, R> createMethod(int id, String name, Codec<Q> request, Codec<R> response) {
+        return new Method<>(id, "guarantor." + name, Access.SAME_ORGANIZATION, request, response);
+    }
+}

@@ -1,0 +1,93 @@
+package org.signonce.guarantor.member;
+
+import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.map.Member;
+import org.signonce.guarantor.store.LockPage;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.store.RangeSummary;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.Responder;
+
+/** Serves {@link MemberMethods}. */
+public final class MemberService {
+    private static final long MAX_PENDING_LOG_BYTES = 64 << 20;
+
+    private final Environment environment;
+    private final GuarantorConfig config;
+    private final LockStore store;
+    private final ReplicaSet replicas;
+
+    public MemberService(Environment environment, GuarantorConfig config, LockStore store, ReplicaSet replicas) {
+        this.environment = environment;
+        this.config = config;
+        this.store = store;
+        this.replicas = replicas;
+    }
+
+    public void start() {
+        Network network = environment.getNetwork();
+        network.register(MemberMethods.STATUS, (_, _, responder) -> responder.respond(replicas.getStatus()));
+        network.register(MemberMethods.REPLICATE, (_, request, responder) -> handleReplicate(request, responder));
+        network.register(MemberMethods.INSPECT, (_, shard, responder) -> responder.respond(replicas.getState(shard)));
+        network.register(MemberMethods.SEAL, (_, shard, responder) -> responder.respond(replicas.seal(shard)));
+        network.register(MemberMethods.READ_PAGE, (_, request, responder) -> responder.respond(readPage(request)));
+        network.register(
+                MemberMethods.COPY,
+                (_, request, responder) -> replicas.getCopySessions().runStep(request, responder));
+        network.register(MemberMethods.INSTALL, (_, request, responder) -> handleInstall(request, responder));
+        network.register(MemberMethods.PUBLISH_MAP, (_, map, responder) -> {
+            replicas.applyMap(map);
+            responder.respond(Empty.INSTANCE);
+        });
+    }
+
+    private void handleReplicate(ReplicateRequest request, Responder<Empty> responder) {
+        Replica replica = replicas.findReplica(request.shardId());
+        if (replica == null || replica.isSealed() || !request.members().contains(replicas.getSelf())) {
+            refuseWrite(request, responder);
+            return;
+        }
+        if (store.getPendingBytes() > MAX_PENDING_LOG_BYTES) {
+            responder.fail(ErrorCode.OVERLOADED, store.getPendingBytes() + " log bytes await fsync");
+            return;
+        }
+        store.write(request.entry());
+        replica.raiseCommittedFloor(request.committedFloorMillis());
+        store.awaitDurable(() -> {
+            if (replica.isSealed()) {
+                refuseWrite(request, responder);
+            } else {
+                responder.respond(Empty.INSTANCE);
+            }
+        });
+    }
+
+    private void refuseWrite(ReplicateRequest request, Responder<Empty> responder) {
+        responder.fail(
+                ErrorCode.FAILED_PRECONDITION,
+                "%s is not an unsealed member of shard %s".formatted(replicas.getSelf(), request.shardId()));
+    }
+
+    private PageResponse readPage(PageRequest request) {
+        MemberState state = replicas.getState(request.parent());
+        LockTable table = store.getTable();
+        LockPage page = store.readPage(request.range(), request.afterSequence(), request.cursor(), config.pageBytes());
+        RangeSummary summary = page.next() == null && state != MemberState.SERVING
+                ? table.summarize(request.range(), Math.max(request.floorMillis(), store.getFloorMillis()))
+                : null;
+        return new PageResponse(replicas.getSelf(), state, table.getSequence(), page, summary);
+    }
+
+    private void handleInstall(InstallRequest request, Responder<Member> responder) {
+        String refusal = replicas.install(request);
+        if (refusal == null) {
+            store.awaitDurable(() -> responder.respond(replicas.getSelf()));
+        } else {
+            responder.fail(ErrorCode.FAILED_PRECONDITION, refusal);
+        }
+    }
+}

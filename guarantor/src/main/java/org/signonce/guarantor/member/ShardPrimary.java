@@ -1,0 +1,224 @@
+package org.signonce.guarantor.member;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.map.ShardMap;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LogEntry;
+import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Histogram;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Writes the records of one activated configuration to all of its members. The local fsync and the backups' run in
+ * parallel. A few group commits may be in flight, and records that arrive meanwhile form the next one.
+ */
+public final class ShardPrimary {
+    /** The outcome of a write. Only {@code DURABLE} permits a vote. */
+    public enum WriteResult {
+        DURABLE,
+        SEALED,
+        FAILED
+    }
+
+    private static final int MAX_COMMITS_IN_FLIGHT = 3;
+    private static final int MAX_SPENDS_PER_COMMIT = 4096;
+    private static final long STALL_THRESHOLD_MILLIS = 1_000;
+    private static final Duration PROBE_DELAY = Duration.ofMillis(50);
+    private static final long NOT_FAILING = Long.MAX_VALUE;
+
+    private record Write(List<SpendRecord> spends, Consumer<WriteResult> callback) {}
+
+    private static final class Commit {
+        final List<Write> writes = new ArrayList<>();
+        final BitSet pendingMembers = new BitSet();
+        long startNanos;
+        long floorMillis;
+    }
+
+    private final Environment environment;
+    private final GuarantorConfig config;
+    private final LockStore store;
+    private final Replica replica;
+    private final ShardConfiguration shard;
+    private final List<Endpoint> endpoints;
+    private final Histogram commitSeconds;
+    private final Deque<Write> queuedWrites = new ArrayDeque<>();
+    private final List<Commit> commits = new ArrayList<>();
+    /** For each member, when its current series of failed writes began. */
+    private final long[] failingSinceMillis;
+
+    private int queuedSpendCount;
+    private long voteCount;
+    private boolean probeScheduled;
+
+    ShardPrimary(
+            Environment environment,
+            GuarantorConfig config,
+            LockStore store,
+            Replica replica,
+            ShardConfiguration shard,
+            ShardMap map) {
+        this.environment = environment;
+        this.config = config;
+        this.store = store;
+        this.replica = replica;
+        this.shard = shard;
+        this.endpoints = shard.getNodeIds().stream().map(map::getEndpoint).toList();
+        this.failingSinceMillis = new long[endpoints.size()];
+        Arrays.fill(failingSinceMillis, NOT_FAILING);
+        this.commitSeconds = environment
+                .getMetrics()
+                .getHistogram(
+                        "signonce_guarantor_commit_seconds", "Time until a group commit is durable on all members.");
+    }
+
+    public ShardConfiguration getConfiguration() {
+        return shard;
+    }
+
+    public boolean isSealed() {
+        return replica.isSealed();
+    }
+
+    /** Returns false while a backup is failing or the queue is full, so that callers can refuse before they validate. */
+    public boolean isWritable() {
+        return queuedSpendCount < config.maxQueuedSpends() && !isAnyMemberFailing();
+    }
+
+    /** Makes {@code spends}, which are already in the lock table, durable on all members. */
+    public void write(List<SpendRecord> spends, Consumer<WriteResult> callback) {
+        if (replica.isSealed()) {
+            callback.accept(WriteResult.SEALED);
+            return;
+        }
+        queuedWrites.add(new Write(spends, callback));
+        queuedSpendCount += spends.size();
+        startCommits();
+    }
+
+    /** Sends a commit without records, which carries the floor and tests the backups. */
+    void writeEmpty() {
+        if (queuedWrites.isEmpty()) {
+            write(List.of(), _ -> {});
+        }
+    }
+
+    /** Fails every write that is not yet durable on all members. */
+    void abortWrites() {
+        List<Write> writes = new ArrayList<>();
+        commits.forEach(commit -> writes.addAll(commit.writes));
+        writes.addAll(queuedWrites);
+        commits.clear();
+        queuedWrites.clear();
+        queuedSpendCount = 0;
+        writes.forEach(write -> write.callback().accept(WriteResult.SEALED));
+    }
+
+    long getVoteCount() {
+        return voteCount;
+    }
+
+    List<String> getStalledNodeIds() {
+        long thresholdMillis = environment.getMonotonicMillis() - STALL_THRESHOLD_MILLIS;
+        return IntStream.range(0, endpoints.size())
+                .filter(index -> failingSinceMillis[index] <= thresholdMillis
+                        || commits.stream()
+                                .anyMatch(commit ->
+                                        commit.pendingMembers.get(index) && getStartMillis(commit) <= thresholdMillis))
+                .mapToObj(index -> shard.members().get(index).nodeId())
+                .toList();
+    }
+
+    private void startCommits() {
+        while (!queuedWrites.isEmpty() && commits.size() < MAX_COMMITS_IN_FLIGHT) {
+            Commit commit = new Commit();
+            List<SpendRecord> spends = new ArrayList<>();
+            while (!queuedWrites.isEmpty() && spends.size() < MAX_SPENDS_PER_COMMIT) {
+                Write write = queuedWrites.remove();
+                commit.writes.add(write);
+                spends.addAll(write.spends());
+            }
+            queuedSpendCount -= spends.size();
+            sendCommit(
+                    commit, new LogEntry.Spends(store.getFloorMillis(), LockStore.getTimeSeconds(environment), spends));
+        }
+    }
+
+    private void sendCommit(Commit commit, LogEntry.Spends entry) {
+        commit.startNanos = environment.getMonotonicNanos();
+        commit.floorMillis = entry.floorMillis();
+        commit.pendingMembers.set(0, endpoints.size());
+        commits.add(commit);
+        store.append(entry);
+        store.awaitDurable(() -> handleAcknowledgement(commit, 0));
+        EncodedRequest<Empty> request = EncodedRequest.of(
+                MemberMethods.REPLICATE,
+                new ReplicateRequest(shard.getId(), shard.members(), replica.getCommittedFloorMillis(), entry));
+        Duration timeout = Duration.ofMillis(config.replicationTimeoutMillis());
+        for (int index = 1; index < endpoints.size(); index++) {
+            int memberIndex = index;
+            environment.getNetwork().call(endpoints.get(index), request, timeout, result -> {
+                if (result instanceof CallResult.Failure<Empty> failure) {
+                    handleFailure(commit, memberIndex, failure.code());
+                } else {
+                    handleAcknowledgement(commit, memberIndex);
+                }
+            });
+        }
+    }
+
+    private void handleAcknowledgement(Commit commit, int memberIndex) {
+        failingSinceMillis[memberIndex] = NOT_FAILING;
+        commit.pendingMembers.clear(memberIndex);
+        if (commit.pendingMembers.isEmpty() && commits.remove(commit)) {
+            commitSeconds.recordNanos(environment.getMonotonicNanos() - commit.startNanos);
+            replica.raiseCommittedFloor(commit.floorMillis);
+            commit.writes.forEach(write -> voteCount += write.spends().size());
+            finishCommit(commit, WriteResult.DURABLE);
+        }
+    }
+
+    private void handleFailure(Commit commit, int memberIndex, ErrorCode code) {
+        failingSinceMillis[memberIndex] = Math.min(failingSinceMillis[memberIndex], getStartMillis(commit));
+        if (commits.remove(commit)) {
+            finishCommit(commit, code == ErrorCode.FAILED_PRECONDITION ? WriteResult.SEALED : WriteResult.FAILED);
+        }
+        if (!probeScheduled && !replica.isSealed()) {
+            probeScheduled = true;
+            environment.schedule(PROBE_DELAY, () -> {
+                probeScheduled = false;
+                if (isAnyMemberFailing()) {
+                    writeEmpty();
+                }
+            });
+        }
+    }
+
+    private void finishCommit(Commit commit, WriteResult result) {
+        startCommits();
+        commit.writes.forEach(write -> write.callback().accept(result));
+    }
+
+    private boolean isAnyMemberFailing() {
+        return Arrays.stream(failingSinceMillis).anyMatch(sinceMillis -> sinceMillis != NOT_FAILING);
+    }
+
+    private static long getStartMillis(Commit commit) {
+        return Math.floorDiv(commit.startNanos, 1_000_000L);
+    }
+}

@@ -1,0 +1,48 @@
+package org.signonce.guarantor.reconfiguration;
+
+import java.util.function.Consumer;
+import org.signonce.guarantor.map.ShardMapStore;
+import org.signonce.protocol.Arguments;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+
+/**
+ * Drives the one procedure by which configurations are replaced: seal the parents, read them into each new member, have
+ * it install, and activate with a compare-and-set. The members check every step themselves, so any number of drivers may
+ * run at once, and each may stop at any point.
+ */
+public final class Reconfigurer {
+    private final Environment environment;
+    private final ShardMapStore store;
+
+    public Reconfigurer(Environment environment, ShardMapStore store) {
+        this.environment = environment;
+        this.store = store;
+    }
+
+    /** Makes one attempt. {@code onFinished} runs once, unless the attempt is cancelled first. */
+    public Cancellable reconfigure(
+            ReconfigurationPlan plan,
+            Consumer<ReconfigurationProgress> onProgress,
+            Consumer<ReconfigurationResult> onFinished) {
+        Attempt attempt = new Attempt(environment, onProgress, onFinished);
+        new Reconfiguration(attempt, store, plan).start();
+        return attempt;
+    }
+
+    /**
+     * Replaces parents whose records are lost by empty shards that serve only locks created from {@code minLockHeight} on.
+     * The caller must have stopped or sealed the parents' members, and then have obtained a height that the ledger had not
+     * yet reached: no vote for such a lock can exist.
+     */
+    public Cancellable reopen(
+            ReconfigurationPlan plan,
+            long minLockHeight,
+            Consumer<ReconfigurationProgress> onProgress,
+            Consumer<ReconfigurationResult> onFinished) {
+        Arguments.requirePositive("minLockHeight", minLockHeight);
+        Attempt attempt = new Attempt(environment, onProgress, onFinished);
+        new Reconfiguration(attempt, store, plan).startReopen(minLockHeight);
+        return attempt;
+    }
+}

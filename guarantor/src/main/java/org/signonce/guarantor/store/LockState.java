@@ -1,0 +1,265 @@
+package org.signonce.guarantor.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Hash;
+
+/**
+ * The recorded ranges of one lock: exact records, which name their spend so that a retry gets a vote, and coalesced
+ * intervals, which refuse every spend. All ranges are disjoint. When a union meets two overlapping ranges that are not
+ * the same record, both become an interval, so neither spend gets a vote again.
+ *
+ * <p>No operation ever shrinks the covered set. Record times decide only which spend IDs are forgotten, so a wrong clock
+ * can cost a retry its vote but cannot cause a second signature.
+ */
+public final class LockState {
+    static final int MIN_EXACT_RECORDS = 16;
+    static final int EXACT_RETENTION_SECONDS = 60;
+    /** Bounds the state of a lock that is spent thousands of times per second. */
+    static final int MAX_EXACT_RECORDS = 4096;
+
+    static final int MAX_INTERVALS = 32;
+
+    private static final int START = 0;
+    private static final int END = 1;
+    private static final int TIME = 2;
+    private static final int SPEND_ID = 3;
+    private static final int STRIDE = 7;
+
+    private IntervalSet intervals = IntervalSet.EMPTY;
+    /** Exact records, sorted by offset. */
+    private long[] records = new long[4 * STRIDE];
+
+    private int recordCount;
+    private long coveredAmount;
+    /** A lower bound on the record times. */
+    private long oldestSeconds = Long.MAX_VALUE;
+
+    /** Returns whether {@code [start, end)} overlaps anything but the record of the same spend. */
+    public boolean conflictsWith(long start, long end, Hash spendId) {
+        int index = findFirstEndingAfter(start);
+        return overlapsRecord(index, end) ? !isSameRecord(index, start, end, spendId) : intervals.overlaps(start, end);
+    }
+
+    /** Returns the ID of a recorded spend that overlaps {@code [start, end)}, or null if none is known. */
+    public @Nullable Hash findOverlappingSpend(long start, long end) {
+        int index = findFirstEndingAfter(start);
+        return overlapsRecord(index, end) ? getSpendId(index) : null;
+    }
+
+    /** Returns the end of the highest recorded range. */
+    public long getNextOffset() {
+        long recordEnd = recordCount == 0 ? 0 : get(recordCount - 1, END);
+        return Math.max(recordEnd, intervals.getHighestEnd());
+    }
+
+    int getRecordCount() {
+        return recordCount;
+    }
+
+    int getIntervalCount() {
+        return intervals.getIntervalCount();
+    }
+
+    /** Returns the number of units in records and intervals. */
+    long getCoveredAmount() {
+        return coveredAmount;
+    }
+
+    void clear() {
+        intervals = IntervalSet.EMPTY;
+        recordCount = 0;
+        coveredAmount = 0;
+        oldestSeconds = Long.MAX_VALUE;
+    }
+
+    /** Adds a record by union and returns whether the state changed. */
+    boolean addRecord(long start, long end, Hash spendId, long timeSeconds) {
+        int index = findFirstEndingAfter(start);
+        if (overlapsRecord(index, end)) {
+            return !isSameRecord(index, start, end, spendId) && addInterval(start, end);
+        }
+        if (intervals.overlaps(start, end)) {
+            return addInterval(start, end);
+        }
+        insertRecord(index, start, end, spendId, timeSeconds);
+        coveredAmount += end - start;
+        return true;
+    }
+
+    /** Adds all of {@code other} by union and returns whether the state changed. */
+    boolean addAll(LockState other) {
+        boolean changed = false;
+        for (int index = 0; index < other.intervals.getIntervalCount(); index++) {
+            changed |= addInterval(other.intervals.getStart(index), other.intervals.getEnd(index));
+        }
+        for (int index = 0; index < other.recordCount; index++) {
+            changed |= addRecord(
+                    other.get(index, START), other.get(index, END), other.getSpendId(index), other.get(index, TIME));
+        }
+        return changed;
+    }
+
+    /** Applies the bounds on records and intervals as of {@code nowSeconds}, and returns whether the state changed. */
+    boolean compact(long nowSeconds) {
+        long cutoffSeconds = nowSeconds - EXACT_RETENTION_SECONDS;
+        boolean changed =
+                recordCount > MAX_EXACT_RECORDS || (recordCount > MIN_EXACT_RECORDS && oldestSeconds < cutoffSeconds);
+        if (changed) {
+            coalesceOldRecords(cutoffSeconds);
+        }
+        while (intervals.getIntervalCount() > MAX_INTERVALS) {
+            // Wallets spend from left to right, so the lowest gap is the oldest.
+            addInterval(/* start= */ intervals.getEnd(0), /* end= */ intervals.getStart(1));
+            changed = true;
+        }
+        return changed;
+    }
+
+    /** Writes the covered amount first, so that {@link #readCoveredAmount} need not decode the rest. */
+    void write(ByteWriter writer) {
+        writer.writeVarint(coveredAmount).write(intervals).writeVarint(recordCount);
+        writer.writeVarint(recordCount == 0 ? 0 : oldestSeconds);
+        long previousEnd = 0;
+        for (int index = 0; index < recordCount; index++) {
+            writer.writeVarint(get(index, START) - previousEnd);
+            previousEnd = get(index, END);
+            writer.writeVarint(previousEnd - get(index, START));
+            writer.writeVarint(get(index, TIME) - oldestSeconds);
+            for (int word = SPEND_ID; word < STRIDE; word++) {
+                writer.writeLong(get(index, word));
+            }
+        }
+    }
+
+    /** Replaces this state by one that {@link #write} encoded. */
+    void read(ByteReader reader) {
+        coveredAmount = reader.readVarint();
+        intervals = IntervalSet.readFrom(reader);
+        recordCount = reader.readCount("record count", MAX_EXACT_RECORDS);
+        ensureCapacity(recordCount);
+        long baseSeconds = reader.readVarint();
+        oldestSeconds = recordCount == 0 ? Long.MAX_VALUE : baseSeconds;
+        long previousEnd = 0;
+        for (int base = 0; base < recordCount * STRIDE; base += STRIDE) {
+            records[base + START] = previousEnd + reader.readVarint();
+            previousEnd = records[base + START] + reader.readVarint();
+            records[base + END] = previousEnd;
+            records[base + TIME] = baseSeconds + reader.readVarint();
+            for (int word = SPEND_ID; word < STRIDE; word++) {
+                records[base + word] = reader.readLong();
+            }
+        }
+    }
+
+    static long readCoveredAmount(ByteReader reader) {
+        return reader.readVarint();
+    }
+
+    /** Adds an interval, which absorbs every record that it overlaps. */
+    private boolean addInterval(long start, long end) {
+        if (intervals.contains(start, end)) {
+            return false;
+        }
+        intervals = intervals.add(start, end);
+        int startIndex = findFirstEndingAfter(start);
+        int endIndex = startIndex;
+        while (overlapsRecord(endIndex, end)) {
+            intervals = intervals.add(get(endIndex, START), get(endIndex, END));
+            endIndex++;
+        }
+        System.arraycopy(records, endIndex * STRIDE, records, startIndex * STRIDE, (recordCount - endIndex) * STRIDE);
+        recordCount -= endIndex - startIndex;
+        coveredAmount = intervals.getTotalLength();
+        for (int index = 0; index < recordCount; index++) {
+            coveredAmount += get(index, END) - get(index, START);
+        }
+        return true;
+    }
+
+    private void coalesceOldRecords(long cutoffSeconds) {
+        long[] times = new long[recordCount];
+        int recentCount = 0;
+        for (int index = 0; index < recordCount; index++) {
+            times[index] = get(index, TIME);
+            recentCount += times[index] >= cutoffSeconds ? 1 : 0;
+        }
+        Arrays.sort(times);
+        // Above the cap a quarter is freed at once, so that the cost per record stays constant.
+        int keepCount =
+                recentCount > MAX_EXACT_RECORDS ? MAX_EXACT_RECORDS * 3 / 4 : Math.max(MIN_EXACT_RECORDS, recentCount);
+        int evictCount = recordCount - keepCount;
+        oldestSeconds = times[evictCount];
+        int tiedEvictCount = 0;
+        while (tiedEvictCount < evictCount && times[evictCount - 1 - tiedEvictCount] == oldestSeconds) {
+            tiedEvictCount++;
+        }
+        int keptCount = 0;
+        for (int index = 0; index < recordCount; index++) {
+            long timeSeconds = get(index, TIME);
+            if (timeSeconds < oldestSeconds || (timeSeconds == oldestSeconds && tiedEvictCount-- > 0)) {
+                intervals = intervals.add(get(index, START), get(index, END));
+            } else {
+                System.arraycopy(records, index * STRIDE, records, keptCount++ * STRIDE, STRIDE);
+            }
+        }
+        recordCount = keptCount;
+    }
+
+    private void insertRecord(int index, long start, long end, Hash spendId, long timeSeconds) {
+        ensureCapacity(recordCount + 1);
+        int base = index * STRIDE;
+        System.arraycopy(records, base, records, base + STRIDE, (recordCount - index) * STRIDE);
+        records[base + START] = start;
+        records[base + END] = end;
+        records[base + TIME] = timeSeconds;
+        records[base + SPEND_ID] = spendId.word0();
+        records[base + SPEND_ID + 1] = spendId.word1();
+        records[base + SPEND_ID + 2] = spendId.word2();
+        records[base + SPEND_ID + 3] = spendId.word3();
+        recordCount++;
+        oldestSeconds = Math.min(oldestSeconds, timeSeconds);
+    }
+
+    private void ensureCapacity(int requiredCount) {
+        if (requiredCount * STRIDE > records.length) {
+            records = Arrays.copyOf(records, (requiredCount + requiredCount / 2) * STRIDE);
+        }
+    }
+
+    private int findFirstEndingAfter(long offset) {
+        int low = 0;
+        int high = recordCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (get(middle, END) > offset) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    private boolean overlapsRecord(int index, long end) {
+        return index < recordCount && get(index, START) < end;
+    }
+
+    private boolean isSameRecord(int index, long start, long end, Hash spendId) {
+        return get(index, START) == start
+                && get(index, END) == end
+                && getSpendId(index).equals(spendId);
+    }
+
+    private Hash getSpendId(int index) {
+        return new Hash(
+                get(index, SPEND_ID), get(index, SPEND_ID + 1), get(index, SPEND_ID + 2), get(index, SPEND_ID + 3));
+    }
+
+    private long get(int index, int field) {
+        return records[index * STRIDE + field];
+    }
+}

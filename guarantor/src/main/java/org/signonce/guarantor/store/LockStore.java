@@ -1,0 +1,150 @@
+package org.signonce.guarantor.store;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.signonce.guarantor.map.ShardId;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.storage.CorruptDataException;
+import org.signonce.runtime.storage.MissingDataException;
+import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.Storage;
+
+/**
+ * The durable state of one node: the lock table, the floor and the install records, over one log that all shards share.
+ * A change is visible at once and durable after {@link #awaitDurable}.
+ */
+public final class LockStore {
+    private static final String LOG_NAME = "guarantor";
+
+    private final RecordLog log;
+    private final LockTable table;
+    private final List<InstallRecord> installRecords = new ArrayList<>();
+    private final ByteWriter writer = new ByteWriter();
+    private long floorMillis;
+    private long checkpointStartPosition;
+
+    private LockStore(RecordLog log, LockTable table) {
+        this.log = log;
+        this.table = table;
+    }
+
+    /** Creates an empty store. It holds no install record, so no configuration relies on it. */
+    public static void initialize(Storage storage) {
+        storage.createLog(LOG_NAME).close(() -> {});
+    }
+
+    /**
+     * Replays the log.
+     *
+     * @throws MissingDataException if the store was never initialized
+     * @throws CorruptDataException if any part of the log is damaged or missing
+     */
+    public static LockStore open(Environment environment, NetworkId networkId) {
+        RecordLog log = environment.getStorage().openLog(LOG_NAME);
+        LockStore store = new LockStore(
+                log, new LockTable(networkId, environment.getRandom().nextLong()));
+        log.replay(
+                log.getStartPosition(),
+                entry -> store.apply(new ByteReader(networkId, entry.payload()).readFully(LogEntry::readTagged)));
+        if (log.getStartPosition() > store.checkpointStartPosition) {
+            throw new CorruptDataException("log %s starts at position %d, but its last checkpoint needs position %d"
+                    .formatted(LOG_NAME, log.getStartPosition(), store.checkpointStartPosition));
+        }
+        return store;
+    }
+
+    /** Returns the wall time with which records are stamped. It affects only which spend IDs are forgotten. */
+    public static long getTimeSeconds(Environment environment) {
+        return Math.max(0, environment.getWallMillis() / 1000);
+    }
+
+    /** Returns the table. A record added to it directly is durable only after {@link #append} of its entry. */
+    public LockTable getTable() {
+        return table;
+    }
+
+    /** Returns a time that the ledger has reached. No lock with an earlier fallback time is served. */
+    public long getFloorMillis() {
+        return floorMillis;
+    }
+
+    /** Raises the floor in memory; every later entry with records carries it to the log. */
+    public void raiseFloor(long ledgerTimeMillis) {
+        floorMillis = Math.max(floorMillis, ledgerTimeMillis);
+    }
+
+    public List<InstallRecord> getInstallRecords() {
+        return Collections.unmodifiableList(installRecords);
+    }
+
+    /** Forgets the install records that {@code activatedId} supersedes. They may reappear after a restart. */
+    public void removeSupersededInstallRecords(ShardId activatedId) {
+        installRecords.removeIf(installRecord -> installRecord.isSupersededBy(activatedId));
+    }
+
+    /** Applies {@code entry} and appends it to the log. */
+    public void write(LogEntry entry) {
+        apply(entry);
+        append(entry);
+    }
+
+    /** Appends an entry whose effect the store already has. */
+    public void append(LogEntry entry) {
+        LogEntry.writeTagged(writer.reset(), entry);
+        log.append(writer.toByteArray());
+    }
+
+    /** Runs {@code onDurable} when every entry so far is fsynced. */
+    public void awaitDurable(Runnable onDurable) {
+        log.awaitDurable(onDurable);
+    }
+
+    /** Returns the number of appended bytes that are not yet durable. */
+    public long getPendingBytes() {
+        return log.getPendingBytes();
+    }
+
+    /** Returns about {@code maxBytes} of the locks in {@code range} that changed after {@code afterSequence}. */
+    public LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes) {
+        return table.readPage(range, afterSequence, cursor, maxBytes, floorMillis);
+    }
+
+    /** Returns the number of log bytes that a restart needs. */
+    public long getLogBytes() {
+        return log.getEndPosition() - checkpointStartPosition;
+    }
+
+    RecordLog getLog() {
+        return log;
+    }
+
+    private void apply(LogEntry entry) {
+        switch (entry) {
+            case LogEntry.Spends spends -> {
+                raiseFloor(spends.floorMillis());
+                spends.spends().forEach(spend -> table.addSpend(spend, spends.timeSeconds()));
+            }
+            case LogEntry.Locks locks -> {
+                raiseFloor(locks.floorMillis());
+                table.addLocks(locks);
+            }
+            case LogEntry.Install install -> installRecords.add(install.installRecord());
+            case LogEntry.Deletion deletion -> {
+                installRecords.removeIf(
+                        installRecord -> installRecord.shardId().range().overlaps(deletion.range()));
+                table.removeRange(deletion.range());
+            }
+            case LogEntry.Checkpoint checkpoint -> {
+                raiseFloor(checkpoint.floorMillis());
+                installRecords.clear();
+                installRecords.addAll(checkpoint.installRecords());
+                checkpointStartPosition = checkpoint.startPosition();
+            }
+        }
+    }
+}

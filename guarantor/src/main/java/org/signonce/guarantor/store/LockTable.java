@@ -1,0 +1,196 @@
+package org.signonce.guarantor.store;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.NetworkId;
+
+/**
+ * The records of all locks on one node, in memory. Tables merge by union, so copies may arrive in any order and more than
+ * once. The table is divided by partition key into small segments: no operation rehashes or moves more than one, and a
+ * scan of a range visits only that range. Each change has a sequence number, from which a copy finds its delta.
+ */
+public final class LockTable {
+    /** Gives 4,096 segments for each committee. */
+    private static final int SEGMENT_KEY_BITS = 20;
+
+    private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 18;
+
+    private final LockSegment.Context context;
+    private final Long2ObjectOpenHashMap<LockSegment> segmentsById = new Long2ObjectOpenHashMap<>();
+    private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();
+    private final LockState importedState = new LockState();
+
+    public LockTable(NetworkId networkId, long hashSeed) {
+        context = new LockSegment.Context(networkId, hashSeed);
+    }
+
+    /** Returns the sequence number of the latest change. */
+    public long getSequence() {
+        return context.sequence;
+    }
+
+    /** Returns the state of a lock, valid until the next call on this table, or null if it has no record. */
+    public @Nullable LockState findLock(LockKey key) {
+        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        if (segment == null) {
+            return null;
+        }
+        int slot = segment.getSlots().findSlot(key);
+        return slot == SlotArray.ABSENT ? null : segment.loadState(slot);
+    }
+
+    public void addSpend(SpendRecord spend, long timeSeconds) {
+        for (SpendRecord.Range range : spend.ranges()) {
+            getOrCreateSegment(range.lock()).update(range.lock(), range.fallbackTimeMillis(), state -> {
+                boolean added = state.addRecord(range.start(), range.end(), spend.spendId(), timeSeconds);
+                return state.compact(timeSeconds) || added;
+            });
+        }
+    }
+
+    /** Adds the locks of a page by union. */
+    public void addLocks(LogEntry.Locks locks) {
+        ByteReader reader = new ByteReader(context.networkId, locks.content());
+        for (int count = 0; count < locks.lockCount(); count++) {
+            LockKey key = LockKey.readFrom(reader);
+            long fallbackTimeMillis = reader.readVarint();
+            int length = reader.readBoundedInt("lock state length", reader.getRemaining());
+            LockSegment segment = getOrCreateSegment(key);
+            if (segment.getSlots().findSlot(key) == SlotArray.ABSENT) {
+                segment.addEncoded(key, fallbackTimeMillis, locks.content(), reader.getPosition(), length);
+                reader.skip(length);
+            } else {
+                importedState.read(reader);
+                segment.update(key, fallbackTimeMillis, state -> {
+                    boolean added = state.addAll(importedState);
+                    // Time 0 applies the size bounds alone; the next sweep coalesces by age.
+                    return state.compact(0) || added;
+                });
+            }
+        }
+    }
+
+    /**
+     * Returns about {@code maxBytes} of the locks in {@code range} that changed after {@code afterSequence}. A scan from
+     * {@link ScanCursor#START} to its last page returns every change that preceded its first page.
+     */
+    LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes, long floorMillis) {
+        ByteWriter output = new ByteWriter(4096);
+        int lockCount = 0;
+        int scannedCount = 0;
+        for (LockSegment segment : getSegments(range, cursor.segmentId())) {
+            long segmentId = getSegmentId(segment);
+            SlotArray slots = segment.getSlots();
+            int slotLimit = segment.getMaxSequence() > afterSequence ? slots.getSlotLimit() : 0;
+            for (int slot = segmentId == cursor.segmentId() ? cursor.slot() : 0; slot < slotLimit; slot++) {
+                if (output.size() >= maxBytes || scannedCount++ == MAX_SCANNED_SLOTS_PER_PAGE) {
+                    return new LockPage(
+                            new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()),
+                            new ScanCursor(segmentId, slot));
+                }
+                if (slots.getSequence(slot) > afterSequence && slots.isInRange(slot, range)) {
+                    segment.writeLock(slot, output);
+                    lockCount++;
+                }
+            }
+        }
+        return new LockPage(new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()), null);
+    }
+
+    /** Returns the totals of the locks in {@code range} whose fallback time is at least {@code floorMillis}. */
+    public RangeSummary summarize(KeyRange range, long floorMillis) {
+        RangeSummary summary = new RangeSummary(floorMillis, 0, 0);
+        for (LockSegment segment : getSegments(range, 0)) {
+            summary = segment.addToSummary(summary, range);
+        }
+        return summary;
+    }
+
+    public long countLocks(KeyRange range) {
+        return summarize(range, 0).lockCount();
+    }
+
+    /** Returns the bytes of the encoded locks, without spare capacity. */
+    public long getLiveBytes() {
+        return sortedSegments.values().stream()
+                .mapToLong(segment -> segment.getSlots().getLiveBytes())
+                .sum();
+    }
+
+    void removeRange(KeyRange range) {
+        for (LockSegment segment : List.copyOf(getSegments(range, 0))) {
+            if (range.contains(segment.getKeys())) {
+                removeSegment(segment);
+            } else {
+                removeLocks(segment, range, Long.MAX_VALUE);
+            }
+        }
+    }
+
+    /**
+     * Removes the locks of {@code range} whose fallback time is before {@code floorMillis} and coalesces old records, from
+     * the start of the range until about {@code maxLockCount} locks are visited. Returns the remaining keys, or null.
+     */
+    public @Nullable KeyRange sweep(KeyRange range, long floorMillis, long nowSeconds, int maxLockCount) {
+        List<LockSegment> segments = new ArrayList<>();
+        KeyRange remainingKeys = null;
+        int lockCount = 0;
+        for (LockSegment segment : getSegments(range, 0)) {
+            if (lockCount >= maxLockCount) {
+                remainingKeys = new KeyRange(segment.getKeys().start(), range.end());
+                break;
+            }
+            segments.add(segment);
+            lockCount += segment.getSlots().getSize();
+        }
+        for (LockSegment segment : segments) {
+            segment.compactStates(nowSeconds);
+            removeLocks(segment, range, floorMillis - 1);
+        }
+        return remainingKeys;
+    }
+
+    private void removeLocks(LockSegment segment, KeyRange range, long maxFallbackTimeMillis) {
+        segment.removeLocks(range, maxFallbackTimeMillis);
+        if (segment.getSlots().getSize() == 0) {
+            removeSegment(segment);
+        }
+    }
+
+    private void removeSegment(LockSegment segment) {
+        segmentsById.remove(getSegmentId(segment));
+        sortedSegments.remove(getSegmentId(segment));
+    }
+
+    private Collection<LockSegment> getSegments(KeyRange range, long minSegmentId) {
+        long firstId = Math.max(minSegmentId, range.start() >>> SEGMENT_KEY_BITS);
+        long lastId = (range.end() - 1) >>> SEGMENT_KEY_BITS;
+        return firstId > lastId
+                ? List.of()
+                : sortedSegments.subMap(firstId, true, lastId, true).values();
+    }
+
+    private LockSegment getOrCreateSegment(LockKey key) {
+        long segmentId = key.partitionKey() >>> SEGMENT_KEY_BITS;
+        LockSegment segment = segmentsById.get(segmentId);
+        if (segment == null) {
+            segment = new LockSegment(
+                    context, new KeyRange(segmentId << SEGMENT_KEY_BITS, (segmentId + 1) << SEGMENT_KEY_BITS));
+            segmentsById.put(segmentId, segment);
+            sortedSegments.put(segmentId, segment);
+        }
+        return segment;
+    }
+
+    private static long getSegmentId(LockSegment segment) {
+        return segment.getKeys().start() >>> SEGMENT_KEY_BITS;
+    }
+}

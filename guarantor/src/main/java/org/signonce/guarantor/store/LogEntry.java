@@ -1,0 +1,107 @@
+package org.signonce.guarantor.store;
+
+import java.util.List;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.runtime.rpc.Network;
+
+/** One record of a node's log. Replaying the entries in order rebuilds its {@link LockStore}. */
+public sealed interface LogEntry extends Encodable {
+    int FORMAT_VERSION = 1;
+
+    /** One group commit of a primary. {@code timeSeconds} is its wall clock. */
+    record Spends(long floorMillis, long timeSeconds, List<SpendRecord> spends) implements LogEntry {
+        private static final int TAG = 1;
+
+        public static Spends readFrom(ByteReader reader) {
+            return new Spends(
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readList("spend count", Integer.MAX_VALUE, SpendRecord::readFrom));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(floorMillis).writeVarint(timeSeconds).writeList(spends);
+        }
+    }
+
+    /** The encoded states of some locks, copied from another node or rewritten by a checkpoint. */
+    record Locks(long floorMillis, int lockCount, byte[] content) implements LogEntry {
+        private static final int TAG = 2;
+
+        public static Locks readFrom(ByteReader reader) {
+            return new Locks(
+                    reader.readVarint(),
+                    reader.readBoundedInt("lock count", Integer.MAX_VALUE),
+                    reader.readBytes("lock page", Network.MAX_MESSAGE_BYTES));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(floorMillis).writeVarint(lockCount).writeBytes(content);
+        }
+    }
+
+    /** Adds an install record. */
+    record Install(InstallRecord installRecord) implements LogEntry {
+        private static final int TAG = 3;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.write(installRecord);
+        }
+    }
+
+    /** Deletes the locks of {@code range} and every install record that overlaps it. */
+    record Deletion(KeyRange range) implements LogEntry {
+        private static final int TAG = 4;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.write(range);
+        }
+    }
+
+    /** Completes a checkpoint: the entries from {@code startPosition} on suffice to rebuild the store. */
+    record Checkpoint(long startPosition, long floorMillis, List<InstallRecord> installRecords) implements LogEntry {
+        private static final int TAG = 5;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(startPosition).writeVarint(floorMillis).writeList(installRecords);
+        }
+    }
+
+    /** Writes the format version, the entry's tag and the entry. */
+    static void writeTagged(ByteWriter writer, LogEntry entry) {
+        int tag = switch (entry) {
+            case Spends _ -> Spends.TAG;
+            case Locks _ -> Locks.TAG;
+            case Install _ -> Install.TAG;
+            case Deletion _ -> Deletion.TAG;
+            case Checkpoint _ -> Checkpoint.TAG;
+        };
+        writer.writeByte(FORMAT_VERSION).writeByte(tag).write(entry);
+    }
+
+    static LogEntry readTagged(ByteReader reader) {
+        reader.expectVersion("guarantor log entry", FORMAT_VERSION);
+        int tag = reader.readByte();
+        return switch (tag) {
+            case Spends.TAG -> Spends.readFrom(reader);
+            case Locks.TAG -> Locks.readFrom(reader);
+            case Install.TAG -> new Install(InstallRecord.readFrom(reader));
+            case Deletion.TAG -> new Deletion(KeyRange.readFrom(reader));
+            case Checkpoint.TAG ->
+                new Checkpoint(
+                        reader.readVarint(),
+                        reader.readVarint(),
+                        reader.readList("install record count", Integer.MAX_VALUE, InstallRecord::readFrom));
+            default -> throw new DecodeException("unknown guarantor log entry tag " + tag);
+        };
+    }
+}

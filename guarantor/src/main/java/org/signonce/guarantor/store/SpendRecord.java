@@ -1,0 +1,59 @@
+package org.signonce.guarantor.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+
+/** What a guarantor stores about a spend before it votes for it. */
+public record SpendRecord(Hash spendId, List<Range> ranges) implements Encodable {
+    /** The coins {@code [start, end)} of one lock. */
+    public record Range(LockKey lock, long fallbackTimeMillis, long start, long end) implements Encodable {
+        public Range {
+            Arguments.requireInRange("range start", start, 0, end - 1);
+        }
+
+        static Range readFrom(ByteReader reader) {
+            LockKey lock = LockKey.readFrom(reader);
+            long fallbackTimeMillis = reader.readVarint();
+            long start = reader.readVarint();
+            return new Range(lock, fallbackTimeMillis, start, Math.addExact(start, reader.readVarint()));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.write(lock)
+                    .writeVarint(fallbackTimeMillis)
+                    .writeVarint(start)
+                    .writeVarint(end - start);
+        }
+    }
+
+    public static SpendRecord of(Payment payment) {
+        Spend spend = payment.spend();
+        List<Range> ranges = new ArrayList<>(spend.inputs().size());
+        for (int index = 0; index < spend.inputs().size(); index++) {
+            Input input = spend.inputs().get(index);
+            long fallbackTimeMillis = payment.locks().get(index).lock().fallbackTimeMillis();
+            ranges.add(new Range(
+                    LockKey.of(spend.partitionKey(), input.lockId()), fallbackTimeMillis, input.offset(), input.end()));
+        }
+        return new SpendRecord(spend.id(), ranges);
+    }
+
+    static SpendRecord readFrom(ByteReader reader) {
+        return new SpendRecord(
+                Hash.readFrom(reader), reader.readList("range count", Spend.MAX_INPUTS, Range::readFrom));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.write(spendId).writeList(ranges);
+    }
+}

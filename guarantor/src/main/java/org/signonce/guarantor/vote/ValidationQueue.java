@@ -1,0 +1,114 @@
+package org.signonce.guarantor.vote;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SpendValidator;
+import org.signonce.runtime.Environment;
+
+/**
+ * Validates requests on worker threads. Connections take turns, so one client cannot starve the others, and requests that
+ * wait together are validated as one signature batch.
+ */
+final class ValidationQueue {
+    /** A second batch starts only with this many spends waiting, because small batches cost more for each signature. */
+    private static final int MIN_PARALLEL_BATCH_SPENDS = 64;
+
+    private static final int TARGET_BATCH_SPENDS = 256;
+
+    /** Receives a refusal or null for each payment, or null if the request was dropped. */
+    @FunctionalInterface
+    interface Callback {
+        void accept(@Nullable RefusalCode @Nullable [] refusals);
+    }
+
+    private record Request(List<Payment> payments, long arrivalMillis, Callback callback) {}
+
+    private static final class Client {
+        final Deque<Request> requests = new ArrayDeque<>();
+        int spendCount;
+    }
+
+    private final Environment environment;
+    private final GuarantorConfig config;
+    private final SpendValidator validator;
+    /** The connections with waiting requests, in the order of their turns. */
+    private final LinkedHashMap<Long, Client> clients = new LinkedHashMap<>();
+
+    private int queuedSpendCount;
+    private int runningBatchCount;
+
+    ValidationQueue(Environment environment, GuarantorConfig config, SpendValidator validator) {
+        this.environment = environment;
+        this.config = config;
+        this.validator = validator;
+    }
+
+    /** Queues {@code payments} if the connection would then hold at most half of the space that the others leave. */
+    void submit(long connectionId, List<Payment> payments, Callback callback) {
+        Client client = clients.getOrDefault(connectionId, new Client());
+        int availableCount = config.maxQueuedSpends() - (queuedSpendCount - client.spendCount);
+        if (client.spendCount + payments.size() > availableCount / 2) {
+            callback.accept(null);
+            return;
+        }
+        clients.put(connectionId, client);
+        client.requests.add(new Request(payments, environment.getMonotonicMillis(), callback));
+        client.spendCount += payments.size();
+        queuedSpendCount += payments.size();
+        startBatches();
+    }
+
+    private void startBatches() {
+        while (!clients.isEmpty()
+                && runningBatchCount < config.validationParallelism()
+                && (runningBatchCount == 0 || queuedSpendCount >= MIN_PARALLEL_BATCH_SPENDS)) {
+            List<Request> requests = new ArrayList<>();
+            List<Payment> payments = new ArrayList<>();
+            long oldestArrivalMillis = environment.getMonotonicMillis() - config.maxQueueDelayMillis();
+            while (!clients.isEmpty() && payments.size() < TARGET_BATCH_SPENDS) {
+                Request request = takeNextRequest();
+                if (request.arrivalMillis() < oldestArrivalMillis) {
+                    request.callback().accept(null);
+                } else {
+                    requests.add(request);
+                    payments.addAll(request.payments());
+                }
+            }
+            runningBatchCount++;
+            environment.offload(
+                    () -> validator.validatePayments(payments), refusals -> finishBatch(requests, refusals));
+        }
+    }
+
+    private Request takeNextRequest() {
+        Map.Entry<Long, Client> turn = clients.pollFirstEntry();
+        Client client = turn.getValue();
+        Request request = client.requests.remove();
+        client.spendCount -= request.payments().size();
+        queuedSpendCount -= request.payments().size();
+        if (!client.requests.isEmpty()) {
+            clients.put(turn.getKey(), client);
+        }
+        return request;
+    }
+
+    private void finishBatch(List<Request> requests, @Nullable RefusalCode[] refusals) {
+        runningBatchCount--;
+        startBatches();
+        int start = 0;
+        for (Request request : requests) {
+            int end = start + request.payments().size();
+            request.callback().accept(Arrays.copyOfRange(refusals, start, end));
+            start = end;
+        }
+    }
+}

@@ -1,0 +1,289 @@
+package org.signonce.guarantor.vote;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.member.ReplicaSet;
+import org.signonce.guarantor.member.ShardPrimary;
+import org.signonce.guarantor.store.LockKey;
+import org.signonce.guarantor.store.LockState;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.OffsetRequest;
+import org.signonce.protocol.api.guarantor.RoutingTable;
+import org.signonce.protocol.api.guarantor.VoteRefusal;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.metrics.Counter;
+import org.signonce.runtime.metrics.Histogram;
+import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.Responder;
+
+/**
+ * Serves the public methods. A vote passes through validation, then the conflict check and the record in one step of the
+ * event loop, then the write to all members, and only then is signed. A retry takes the same path.
+ */
+public final class VoteService {
+    private final Environment environment;
+    private final NetworkParameters parameters;
+    private final SigningKey operatorKey;
+    private final LockStore store;
+    private final ReplicaSet replicas;
+    private final ValidationQueue validationQueue;
+    private final Set<Integer> foreignCommitteeIds;
+    private final Counter voteCounter;
+    private final Map<RefusalCode, Counter> refusalCounters = new EnumMap<>(RefusalCode.class);
+    private final Histogram requestSpends;
+    private int openRequestCount;
+    private boolean stopped;
+
+    /** A request in progress. A payment whose entry in {@code refusals} is null is still a candidate for a vote. */
+    private record PendingRequest(
+            VoteRequest request,
+            Responder<VoteResponse> responder,
+            @Nullable VoteRefusal[] refusals) {
+        int[] getCandidateIndexes() {
+            return IntStream.range(0, refusals.length)
+                    .filter(index -> refusals[index] == null)
+                    .toArray();
+        }
+
+        Payment getPayment(int index) {
+            return request.payments().get(index);
+        }
+
+        void refuse(int index, @Nullable RefusalCode code) {
+            if (code != null) {
+                refusals[index] = new VoteRefusal(index, code, null);
+            }
+        }
+    }
+
+    public VoteService(
+            Environment environment,
+            GuarantorConfig config,
+            NetworkDirectory directory,
+            SigningKey operatorKey,
+            LockStore store,
+            ReplicaSet replicas) {
+        this.environment = environment;
+        this.parameters = directory.parameters();
+        this.operatorKey = operatorKey;
+        this.store = store;
+        this.replicas = replicas;
+        this.validationQueue = new ValidationQueue(environment, config, new SpendValidator(parameters));
+        // A committee that is registered later is served: a vote for another committee's lock counts for nothing.
+        this.foreignCommitteeIds = directory.committees().stream()
+                .filter(committee -> !committee.operators().contains(operatorKey.getPublicKey()))
+                .map(Committee::id)
+                .collect(Collectors.toSet());
+        Metrics metrics = environment.getMetrics();
+        this.voteCounter = metrics.getCounter("signonce_guarantor_votes_total", "Votes cast.");
+        this.requestSpends = metrics.getHistogram("signonce_guarantor_request_spends", "Spends in one vote request.");
+    }
+
+    public void start() {
+        Network network = environment.getNetwork();
+        network.register(GuarantorMethods.VOTE, this::handleVote);
+        network.register(GuarantorMethods.GET_OFFSETS, (_, request, responder) -> handleOffsets(request, responder));
+        network.register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, responder) -> {
+            RoutingTable table = replicas.getRoutingTable();
+            if (table == null) {
+                responder.fail(ErrorCode.UNAVAILABLE, "this node has not yet learned the shard map");
+            } else {
+                responder.respond(table);
+            }
+        });
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    public boolean isIdle() {
+        return openRequestCount == 0;
+    }
+
+    private void handleVote(Caller caller, VoteRequest request, Responder<VoteResponse> responder) {
+        List<Payment> payments = request.payments();
+        PendingRequest pending = new PendingRequest(request, responder, new VoteRefusal[payments.size()]);
+        openRequestCount++;
+        requestSpends.record(payments.size());
+        ShardPrimary primary = findFirstPrimary(payments);
+        if (primary == null || primary.isSealed()) {
+            refuseCandidates(pending, primary == null ? RefusalCode.WRONG_SHARD : RefusalCode.UNAVAILABLE);
+            return;
+        }
+        if (stopped || !primary.isWritable()) {
+            failRequest(pending);
+            return;
+        }
+        for (int index = 0; index < payments.size(); index++) {
+            pending.refuse(index, checkAssignment(primary.getConfiguration(), payments.get(index)));
+        }
+        int[] indexes = pending.getCandidateIndexes();
+        List<Payment> candidates =
+                Arrays.stream(indexes).mapToObj(payments::get).toList();
+        validationQueue.submit(caller.connectionId(), candidates, codes -> {
+            if (codes == null) {
+                refuseCandidates(pending, RefusalCode.OVERLOADED);
+                return;
+            }
+            for (int position = 0; position < indexes.length; position++) {
+                pending.refuse(indexes[position], codes[position]);
+            }
+            recordCandidates(pending, primary);
+        });
+    }
+
+    private @Nullable ShardPrimary findFirstPrimary(List<Payment> payments) {
+        for (Payment payment : payments) {
+            ShardPrimary primary = replicas.findPrimary(payment.spend().partitionKey());
+            if (primary != null) {
+                return primary;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable RefusalCode checkAssignment(ShardConfiguration shard, Payment payment) {
+        if (!shard.range().contains(payment.spend().partitionKey())) {
+            return RefusalCode.WRONG_SHARD;
+        }
+        if (foreignCommitteeIds.contains(payment.spend().committeeId())) {
+            return RefusalCode.UNKNOWN_COMMITTEE;
+        }
+        for (ProvenLock lock : payment.locks()) {
+            if (lock.proof().header().header().height() < shard.minLockHeight()) {
+                return RefusalCode.LOCK_EXPIRED;
+            }
+        }
+        return null;
+    }
+
+    private void recordCandidates(PendingRequest pending, ShardPrimary primary) {
+        if (primary.isSealed()) {
+            refuseCandidates(pending, RefusalCode.UNAVAILABLE);
+            return;
+        }
+        long timeSeconds = LockStore.getTimeSeconds(environment);
+        long minFallbackTimeMillis = store.getFloorMillis() + parameters.getSettlementMarginMillis();
+        List<SpendRecord> spends = new ArrayList<>();
+        for (int index : pending.getCandidateIndexes()) {
+            Payment payment = pending.getPayment(index);
+            SpendRecord spend = SpendRecord.of(payment);
+            pending.refusals()[index] = payment.getEarliestFallbackTimeMillis() < minFallbackTimeMillis
+                    ? new VoteRefusal(index, RefusalCode.LOCK_EXPIRED, null)
+                    : findConflict(index, spend);
+            if (pending.refusals()[index] == null) {
+                store.getTable().addSpend(spend, timeSeconds);
+                spends.add(spend);
+            }
+        }
+        if (spends.isEmpty()) {
+            signAndRespond(pending);
+            return;
+        }
+        primary.write(spends, result -> {
+            switch (result) {
+                case DURABLE -> signAndRespond(pending);
+                case SEALED -> refuseCandidates(pending, RefusalCode.UNAVAILABLE);
+                case FAILED -> failRequest(pending);
+            }
+        });
+    }
+
+    private @Nullable VoteRefusal findConflict(int index, SpendRecord spend) {
+        for (SpendRecord.Range range : spend.ranges()) {
+            LockState state = store.getTable().findLock(range.lock());
+            if (state != null && state.conflictsWith(range.start(), range.end(), spend.spendId())) {
+                return new VoteRefusal(
+                        index, RefusalCode.CONFLICT, state.findOverlappingSpend(range.start(), range.end()));
+            }
+        }
+        return null;
+    }
+
+    private void refuseCandidates(PendingRequest pending, RefusalCode code) {
+        for (int index : pending.getCandidateIndexes()) {
+            pending.refuse(index, code);
+        }
+        signAndRespond(pending);
+    }
+
+    /** Votes for every remaining candidate, whose records must be durable on all members. */
+    private void signAndRespond(PendingRequest pending) {
+        List<VoteRefusal> refusals = new ArrayList<>();
+        for (VoteRefusal refusal : pending.refusals()) {
+            if (refusal != null) {
+                refusals.add(refusal);
+                getRefusalCounter(refusal.code()).increment();
+            }
+        }
+        List<Hash> spendIds =
+                pending.request().payments().stream().map(Payment::id).toList();
+        voteCounter.add((long) spendIds.size() - refusals.size());
+        RoutingTable table = replicas.getRoutingTable();
+        boolean callerIsStale =
+                table != null && table.version() > pending.request().routingVersion();
+        pending.responder()
+                .respond(VoteResponse.sign(
+                        parameters.networkId(), operatorKey, spendIds, refusals, callerIsStale ? table : null));
+        openRequestCount--;
+    }
+
+    /** Fails the whole call, which tells the client that a prompt retry is useless. */
+    private void failRequest(PendingRequest pending) {
+        getRefusalCounter(RefusalCode.UNAVAILABLE).add(pending.refusals().length);
+        pending.responder().fail(ErrorCode.UNAVAILABLE, "the shard cannot write to all of its members");
+        openRequestCount--;
+    }
+
+    private Counter getRefusalCounter(RefusalCode code) {
+        return refusalCounters.computeIfAbsent(
+                code,
+                _ -> environment
+                        .getMetrics()
+                        .getCounter(
+                                "signonce_guarantor_refusals_total",
+                                "Spends refused.",
+                                "code",
+                                code.getExternalName()));
+    }
+
+    private void handleOffsets(OffsetRequest request, Responder<List<Long>> responder) {
+        ShardPrimary primary = replicas.findPrimary(request.partitionKey());
+        if (primary == null || primary.isSealed()) {
+            responder.fail(ErrorCode.UNAVAILABLE, "this node is not the primary of key " + request.partitionKey());
+            return;
+        }
+        List<Long> offsets = new ArrayList<>();
+        for (Hash lockId : request.lockIds()) {
+            LockState state = store.getTable().findLock(LockKey.of(request.partitionKey(), lockId));
+            offsets.add(state == null ? 0 : state.getNextOffset());
+        }
+        responder.respond(offsets);
+    }
+}
