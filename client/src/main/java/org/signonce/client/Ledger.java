@@ -13,6 +13,7 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallFailedException;
@@ -46,6 +47,18 @@ public final class Ledger implements AutoCloseable {
         return call(callback -> client.submitOperation(operation, callback));
     }
 
+    /** Signs and submits an operation, and throws {@link CallFailedException} if the ledger refuses it. */
+    public Decision apply(Operation operation, SigningKey signerKey) {
+        Decision decision = submit(sign(operation, signerKey));
+        if (decision.outcome().isRefusal()) {
+            throw new CallFailedException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "the ledger refused %s: %s"
+                            .formatted(operation, decision.outcome().getExternalName()));
+        }
+        return decision;
+    }
+
     public AccountStatus getAccount(PublicKey account) {
         return call(callback -> client.getAccount(account, callback));
     }
@@ -62,6 +75,20 @@ public final class Ledger implements AutoCloseable {
                                 callback -> client.awaitConfirmed(partition, height, callback)))
                         .toList()),
                 timeout);
+    }
+
+    /** Waits until the spend's certificate is in a confirmed batch, and returns the decision on it. */
+    public Decision awaitConfirmed(Spend spend, Duration timeout) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            SpendStatus status = getSpendStatus(spend);
+            Decision decision = status.certificate();
+            long height = decision != null ? decision.height() : status.confirmedHeight() + 1;
+            awaitConfirmed(height, timeout.minusNanos(System.nanoTime() - startNanos));
+            if (decision != null) {
+                return decision;
+            }
+        }
     }
 
     @Override

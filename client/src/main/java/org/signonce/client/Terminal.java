@@ -15,7 +15,6 @@ import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
-import org.signonce.runtime.storage.Storage;
 
 /**
  * One gate or till, with its intent log in a directory. Thread-safe; methods block. Keep it open: it reverses failed
@@ -57,21 +56,15 @@ public final class Terminal implements AutoCloseable {
                 .createDataDirectory(directory)
                 .build();
         BlockingLoop loop = new BlockingLoop(environment);
-        TerminalHost host = loop.initialize(() -> {
-            Storage storage = environment.getStorage();
-            if (!TerminalHost.isInitialized(storage)) {
-                TerminalHost.initialize(storage);
-            }
-            return TerminalHost.open(
-                    environment,
-                    network,
-                    config,
-                    (merchant, terminalId) ->
-                            merchant.equals(credential.merchant()) && terminalId == credential.terminalId()
-                                    ? credential
-                                    : null,
-                    TerminalObserver.NONE);
-        });
+        TerminalHost host = loop.initialize(() -> TerminalHost.open(
+                environment,
+                network,
+                config,
+                (merchant, terminalId) ->
+                        merchant.equals(credential.merchant()) && terminalId == credential.terminalId()
+                                ? credential
+                                : null,
+                TerminalObserver.NONE));
         return new Terminal(loop, host, credential);
     }
 

@@ -85,9 +85,6 @@ public final class Wallet implements AutoCloseable {
     }
 
     private static Wallet start(BlockingLoop loop, NetworkDirectory network, SigningKey key, WalletConfig config) {
-        if (!WalletAgent.isInitialized(loop.environment().getStorage())) {
-            WalletAgent.initialize(loop.environment().getStorage());
-        }
         return new Wallet(loop, WalletAgent.open(loop.environment(), network, key, config), key.getPublicKey());
     }
 

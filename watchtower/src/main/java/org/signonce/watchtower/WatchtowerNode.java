@@ -64,7 +64,7 @@ public final class WatchtowerNode implements Node {
 
     /** Creates the evidence log. A replacement needs nothing else: it reads earlier evidence from the ledger. */
     public static void initialize(Storage storage) {
-        storage.createLog(EvidenceFeed.LOG_NAME);
+        storage.createLog(EvidenceFeed.LOG_NAME).close(() -> {});
     }
 
     @Override

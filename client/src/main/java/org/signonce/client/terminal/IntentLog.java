@@ -14,6 +14,7 @@ import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.Storage;
 
 /**
  * The durable set of intents: spends that may have left the terminal and are neither accepted nor reversed.
@@ -22,7 +23,7 @@ import org.signonce.runtime.storage.RecordLog;
  * intent's ID is the log position of its entry, so the oldest open ID also bounds what may be deleted.
  */
 final class IntentLog {
-    static final String LOG_NAME = "intents";
+    private static final String LOG_NAME = "intents";
     private static final int VERSION = 1;
     private static final int OPEN_TAG = 1;
     private static final int CLOSE_TAG = 2;
@@ -37,7 +38,8 @@ final class IntentLog {
 
     IntentLog(Environment environment, long flushIntervalMicros) {
         this.environment = environment;
-        this.log = environment.getStorage().openLog(LOG_NAME);
+        Storage storage = environment.getStorage();
+        this.log = storage.listLogs().contains(LOG_NAME) ? storage.openLog(LOG_NAME) : storage.createLog(LOG_NAME);
         this.flushIntervalNanos = flushIntervalMicros * 1_000;
         this.nextFlushNanos = environment.getMonotonicNanos();
     }

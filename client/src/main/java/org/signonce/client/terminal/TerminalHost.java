@@ -23,7 +23,6 @@ import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.storage.Storage;
 
 /**
  * Any number of terminals that share one log and one connection per gateway. All methods run on the event loop.
@@ -56,16 +55,7 @@ public final class TerminalHost {
         this.reversals = new ReversalQueue(environment, router, this::finishReversal);
     }
 
-    /** Creates the intent log of a new host. */
-    public static void initialize(Storage storage) {
-        storage.createLog(IntentLog.LOG_NAME);
-    }
-
-    public static boolean isInitialized(Storage storage) {
-        return storage.listLogs().contains(IntentLog.LOG_NAME);
-    }
-
-    /** Opens the intent log and starts to reverse the intents that it holds. */
+    /** Opens or creates the intent log and starts to reverse the intents that it holds. */
     public static TerminalHost open(
             Environment environment,
             NetworkDirectory directory,

@@ -20,14 +20,13 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallFailedException;
-import org.signonce.runtime.storage.Storage;
 
 /**
  * A wallet as a state machine. Its methods run on the event loop, and their futures complete there. A future fails with
  * {@link WalletException} for a refusal and with {@link CallFailedException} if the ledger is unreachable.
  *
  * <p>{@link #pay} needs no network. A wallet with an empty log finds its locks on the ledger, so restoring from the key
- * is {@link #initialize}, {@link #open} and {@link #refresh}.
+ * is {@link #open} and {@link #refresh}.
  */
 public final class WalletAgent {
     private static final Duration LEDGER_RETRY_TIMEOUT = Duration.ofSeconds(10);
@@ -61,16 +60,7 @@ public final class WalletAgent {
         this.transfers = new TransferSender(environment, directory, store, signer);
     }
 
-    /** Creates the log of a new or restored wallet. */
-    public static void initialize(Storage storage) {
-        storage.createLog(WalletStore.LOG_NAME);
-    }
-
-    public static boolean isInitialized(Storage storage) {
-        return storage.listLogs().contains(WalletStore.LOG_NAME);
-    }
-
-    /** Recovers the wallet from its log and, if so configured, starts its maintenance. */
+    /** Recovers the wallet from its log, or creates the log, and, if so configured, starts its maintenance. */
     public static WalletAgent open(
             Environment environment, NetworkDirectory directory, SigningKey key, WalletConfig config) {
         WalletAgent agent = new WalletAgent(environment, directory, key, config);

@@ -10,10 +10,11 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.Storage;
 
 /** A wallet's log: checkpoints of the whole state, each followed by one small record per signed spend. */
 final class WalletStore {
-    static final String LOG_NAME = "wallet";
+    private static final String LOG_NAME = "wallet";
     private static final int VERSION = 1;
     private static final int MAX_SPENDS_PER_CHECKPOINT = 10_000;
 
@@ -25,7 +26,8 @@ final class WalletStore {
     private int spendsSinceCheckpoint;
 
     WalletStore(Environment environment, NetworkParameters parameters, PublicKey owner) {
-        log = environment.getStorage().openLog(LOG_NAME);
+        Storage storage = environment.getStorage();
+        log = storage.listLogs().contains(LOG_NAME) ? storage.openLog(LOG_NAME) : storage.createLog(LOG_NAME);
         List<ByteReader> records = readFromLastCheckpoint(parameters);
         if (records.isEmpty()) {
             state = new WalletState(parameters.networkId(), owner);

@@ -1,0 +1,296 @@
+package org.signonce.client.terminal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.signonce.client.Invoice;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+
+class TerminalHostTest {
+    private static final Duration TIMEOUT = Duration.ofMillis(300);
+    private static final long FARE = 280;
+
+    private final TestNetwork network = new TestNetwork(1);
+    private final SigningKey owner = network.createKey();
+    private final ProvenLock lock = network.createLock(owner, 1_000_000_000);
+    private final GatewayCredential credential =
+            new GatewayCredential(network.createKey().getPublicKey(), 7, Hash.ZERO);
+    private final NetworkDirectory directory = new NetworkDirectory(
+            network.parameters,
+            List.of(),
+            List.of(),
+            List.of(network.committee),
+            List.of(new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:1"), null)),
+            List.of(new NetworkDirectory.GatewayGroup(ScriptedGateways.ENDPOINTS)),
+            List.of());
+    private TerminalConfig config = TerminalConfig.DEFAULT;
+    private Simulation simulation;
+    private ScriptedGateways gateways;
+    private SimulatedMachine machine;
+    private TerminalHost host;
+    private long nextOffset;
+
+    TerminalHostTest() {
+        startSimulation(1);
+    }
+
+    @Test
+    void acceptedTapIsNeverReversedEvenIfPowerFailsAsTheGateOpens() {
+        assertThat(tapOnce().isAccepted()).isTrue();
+        restartAfterPowerLoss();
+        simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(gateways.submissions).hasSize(1);
+        assertThat(gateways.reversals).isEmpty();
+    }
+
+    @Test
+    void refusesAReplayAtAnotherTapAndAtTheSameTapWithoutSendingIt() {
+        Tap tap = host.beginTap(credential, FARE);
+        Payment payment = pay(tap.getInvoice());
+        assertThat(submit(tap, payment).isAccepted()).isTrue();
+
+        TapResult expected = new TapResult(TapResult.Status.REFUSED, RefusalCode.WRONG_PAYMENT_ID, false);
+        assertThat(submit(tap, payment)).isEqualTo(expected);
+        assertThat(submit(host.beginTap(credential, FARE), payment)).isEqualTo(expected);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(gateways.submissions).hasSize(1);
+        assertThat(gateways.reversals).isEmpty();
+    }
+
+    @Test
+    void refusesAWrongAmountOrPayee() {
+        Tap first = host.beginTap(credential, FARE);
+        Tap second = host.beginTap(credential, FARE);
+        Invoice underpaid =
+                new Invoice(credential.merchant(), FARE - 1, first.getInvoice().paymentId());
+        Invoice redirected =
+                new Invoice(owner.getPublicKey(), FARE, second.getInvoice().paymentId());
+
+        assertThat(submit(first, pay(underpaid)).refusal()).isEqualTo(RefusalCode.WRONG_AMOUNT);
+        assertThat(submit(second, pay(redirected)).refusal()).isEqualTo(RefusalCode.WRONG_PAYEE);
+        assertThat(gateways.submissions).isEmpty();
+    }
+
+    @Test
+    void reversesAnAcceptanceThatArrivesAfterTheDeadline() {
+        ScriptedGateways.ENDPOINTS.forEach(gateway -> gateways.delayByGateway.put(gateway, TIMEOUT));
+
+        assertThat(tapOnce()).isEqualTo(TapResult.TIMED_OUT);
+        simulation.awaitCompletion(host::awaitReversals);
+        assertThat(gateways.listReversedIds())
+                .containsExactly(gateways.listSubmittedIds().getFirst());
+        assertThat(gateways.reversals.getFirst().locks()).containsExactly(lock);
+    }
+
+    @Test
+    void doesNotAcceptLateAfterItsProcessWasPaused() {
+        Tap tap = host.beginTap(credential, FARE);
+        List<TapResult> results = new ArrayList<>();
+        host.submit(tap, pay(tap.getInvoice()), TIMEOUT, results::add);
+        simulation.runUntil(() -> !gateways.submissions.isEmpty(), TIMEOUT);
+        machine.pause();
+        simulation.runFor(Duration.ofSeconds(1));
+        machine.resume();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(results).containsExactly(TapResult.TIMED_OUT);
+        assertThat(gateways.listReversedIds()).isEqualTo(gateways.listSubmittedIds());
+    }
+
+    @Test
+    void abortedTapIsReversedAlthoughTheGatewayAccepts() {
+        Tap tap = host.beginTap(credential, FARE);
+        List<TapResult> results = new ArrayList<>();
+        host.submit(tap, pay(tap.getInvoice()), TIMEOUT, results::add);
+        simulation.runUntil(() -> !gateways.submissions.isEmpty(), TIMEOUT);
+
+        assertThat(host.abort(tap)).isTrue();
+        assertThat(host.abort(tap)).isFalse();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(results).containsExactly(TapResult.ABORTED);
+        assertThat(gateways.listReversedIds()).isEqualTo(gateways.listSubmittedIds());
+    }
+
+    @Test
+    void hedgesTheSameSpendWhenTheGatewayIsSilentAndAvoidsThatGatewayAfterwards() {
+        tapOnce();
+        Endpoint preferred = gateways.submissions.removeFirst().gateway();
+        simulation.getMachines().get(preferred).pause();
+
+        assertThat(tapOnce().isAccepted()).isTrue();
+        long startNanos = simulation.getNowNanos();
+        assertThat(tapOnce().isAccepted()).isTrue();
+        assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos).toMillis())
+                .isLessThan(config.hedgeDelayMillis());
+
+        simulation.getMachines().get(preferred).resume();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(gateways.submissions)
+                .contains(new ScriptedGateways.Submission(
+                        preferred, gateways.listSubmittedIds().getFirst()));
+        tapOnce();
+        assertThat(gateways.submissions.getLast().gateway()).isEqualTo(preferred);
+        assertThat(gateways.reversals).isEmpty();
+    }
+
+    @Test
+    void acceptsWithAnyOneGatewayAlive() {
+        for (int aliveIndex = 0; aliveIndex < 3; aliveIndex++) {
+            startSimulation(aliveIndex);
+            simulation
+                    .getMachines()
+                    .get(ScriptedGateways.ENDPOINTS.get((aliveIndex + 1) % 3))
+                    .kill();
+            simulation
+                    .getMachines()
+                    .get(ScriptedGateways.ENDPOINTS.get((aliveIndex + 2) % 3))
+                    .kill();
+
+            assertThat(tapOnce().isAccepted()).isTrue();
+        }
+    }
+
+    @Test
+    void repeatsAReversalAtABoundedRateAndAcrossRestartsUntilItHasAReceipt() {
+        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.QUORUM_UNAVAILABLE);
+        gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.UNAVAILABLE);
+        assertThat(tapOnce().reversing()).isTrue();
+        simulation.runFor(Duration.ofSeconds(60));
+        assertThat(gateways.reversals).hasSizeBetween(30, 130);
+
+        // Accepted taps fill many log segments, which must not displace the open intent.
+        gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
+        for (int index = 0; index < 100; index++) {
+            tapOnce();
+        }
+        restartAfterPowerLoss();
+        assertThat(host.getPendingReversalCount()).isEqualTo(1);
+        gateways.reversalOutcome = SettlementOutcome.ofState(SettlementOutcome.State.REFUND_DUE);
+        simulation.awaitCompletion(host::awaitReversals);
+
+        restartAfterPowerLoss();
+        assertThat(host.getPendingReversalCount()).isZero();
+        assertThat(gateways.listReversedIds())
+                .containsOnly(gateways.listSubmittedIds().getFirst());
+    }
+
+    @Test
+    void refusesWithoutAnIntentWhenTooManyAreOpen() {
+        config = new TerminalConfig(null, 100, 0, 2, 0, 0);
+        restartAfterPowerLoss();
+        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.CONFLICT);
+        gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.UNAUTHENTICATED);
+        tapOnce();
+        tapOnce();
+
+        assertThat(tapOnce()).isEqualTo(new TapResult(TapResult.Status.REFUSED, RefusalCode.OVERLOADED, false));
+        assertThat(gateways.submissions).hasSize(2);
+    }
+
+    @Test
+    void sendsConcurrentTapsInOneCallWithTwoLogWrites() {
+        tapOnce();
+        simulation.runFor(Duration.ofSeconds(1));
+        gateways.submitCallCount = 0;
+        List<TapResult> results = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+            Tap tap = host.beginTap(credential, FARE);
+            host.submit(tap, pay(tap.getInvoice()), TIMEOUT, results::add);
+        }
+        long syncCount = machine.getDisk().getSyncCount();
+        simulation.runUntil(() -> results.size() == 200, TIMEOUT);
+
+        assertThat(results).containsOnly(TapResult.ACCEPTED);
+        assertThat(gateways.submitCallCount).isEqualTo(1);
+        assertThat(machine.getDisk().getSyncCount() - syncCount).isLessThan(10);
+    }
+
+    /** A spend whose acceptance was logged but not yet reported at the crash may be neither reported nor reversed. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void powerLossAtAnyInstantReversesNoAcceptedTapAndEveryTapThatNoGatewayAccepted(long seed) {
+        startSimulation(seed);
+        Set<Hash> acceptedIds = new HashSet<>();
+        Set<Hash> failedIds = new HashSet<>();
+        for (int round = 0; round < 30; round++) {
+            boolean accepting = simulation.getRandom().nextBoolean();
+            gateways.paymentOutcome = accepting ? PaymentOutcome.ACCEPTED : PaymentOutcome.TIMED_OUT;
+            Tap tap = host.beginTap(credential, FARE);
+            Payment payment = pay(tap.getInvoice());
+            host.submit(
+                    tap, payment, TIMEOUT, result -> (result.isAccepted() ? acceptedIds : failedIds).add(payment.id()));
+            simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(12_000_000)));
+            restartAfterPowerLoss();
+            simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(10, 40)));
+            if (!accepting && gateways.listSubmittedIds().contains(payment.id())) {
+                failedIds.add(payment.id());
+            }
+        }
+        simulation.awaitCompletion(host::awaitReversals);
+
+        assertThat(failedIds).isNotEmpty();
+        assertThat(gateways.listReversedIds()).containsAll(failedIds).noneMatch(acceptedIds::contains);
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, 20);
+    }
+
+    private void startSimulation(long seed) {
+        simulation = new Simulation(seed, network.networkId);
+        gateways = new ScriptedGateways(simulation);
+        machine = simulation.addClientMachine("terminal");
+        restartAfterPowerLoss();
+    }
+
+    private void restartAfterPowerLoss() {
+        machine.losePower();
+        host = TerminalHost.open(machine.boot(), directory, config, (_, _) -> credential, TerminalObserver.NONE);
+    }
+
+    private Payment pay(Invoice invoice) {
+        Input input = new Input(lock.lock().computeId(network.networkId), nextOffset, invoice.amount());
+        nextOffset += invoice.amount();
+        Spend spend = new Spend(
+                network.networkId,
+                owner.getPublicKey(),
+                0,
+                List.of(input),
+                new Payee.Account(invoice.merchant()),
+                invoice.paymentId());
+        return new Payment(spend.sign(owner), List.of(lock));
+    }
+
+    private TapResult submit(Tap tap, Payment payment) {
+        return simulation.await(callback -> host.submit(tap, payment, TIMEOUT, callback));
+    }
+
+    private TapResult tapOnce() {
+        Tap tap = host.beginTap(credential, FARE);
+        return submit(tap, pay(tap.getInvoice()));
+    }
+}

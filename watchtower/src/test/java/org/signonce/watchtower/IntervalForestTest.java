@@ -1,0 +1,47 @@
+package org.signonce.watchtower;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class IntervalForestTest {
+    private record Interval(long key, long start, long end, int node) {}
+
+    @Test
+    void findsTheSameOverlapsAsALinearScan() {
+        Random random = new Random(1);
+        IntervalForest forest = new IntervalForest(random.nextLong(), 0);
+        List<Interval> intervals = new ArrayList<>();
+        for (int step = 0; step < 5_000; step++) {
+            long key = random.nextInt(5);
+            long start = random.nextInt(20_000);
+            long end = start + 1 + random.nextInt(random.nextInt(20) == 0 ? 2_000 : 10);
+            List<Integer> found = new ArrayList<>();
+            forest.forEachOverlap(key, start, end, found::add);
+
+            assertThat(found.stream().sorted().toList())
+                    .isEqualTo(intervals.stream()
+                            .filter(other -> other.key() == key && other.start() < end && start < other.end())
+                            .map(Interval::node)
+                            .toList());
+            intervals.add(new Interval(key, start, end, forest.insert(key, start, end)));
+        }
+    }
+
+    /** An unbalanced tree would overflow the stack on this order. */
+    @Test
+    void staysBalancedWhenTheLastCoinIsSpentFirstAndTheRestInOrder() {
+        IntervalForest forest = new IntervalForest(7, 0);
+        int lastNode = forest.insert(1, 999_999, 1_000_000);
+        for (int offset = 0; offset < 300_000; offset++) {
+            forest.insert(1, offset, offset + 1);
+        }
+
+        List<Integer> found = new ArrayList<>();
+        forest.forEachOverlap(1, 299_999, 1_000_000, found::add);
+        assertThat(found).containsExactly(forest.getNodeCount(), lastNode);
+    }
+}

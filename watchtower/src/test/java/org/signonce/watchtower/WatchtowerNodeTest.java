@@ -1,0 +1,312 @@
+package org.signonce.watchtower;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.VoteTree;
+import org.signonce.protocol.api.watchtower.VoteReport;
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+
+/** Two watchtowers and a subscriber, with the ledger down throughout. */
+class WatchtowerNodeTest {
+    private static final Endpoint GATEWAY = Endpoint.parse("acquirer@gateway:1");
+    private static final Endpoint RIVAL_GATEWAY = Endpoint.parse("rival@gateway:1");
+    private static final List<Endpoint> WATCHTOWERS =
+            List.of(Endpoint.parse("watch@first:1"), Endpoint.parse("watch@second:1"));
+    private static final WatchtowerConfig CONFIG = new WatchtowerConfig(15_000, 1 << 20, 3);
+
+    private TestNetwork network;
+    private Simulation simulation;
+    private NetworkDirectory directory;
+    private SigningKey owner;
+    private ProvenLock lock;
+    private Environment gateway;
+    private Environment rivalGateway;
+    private Environment stranger;
+    private WatchtowerNode firstNode;
+    private final List<Evidence> feed = new ArrayList<>();
+
+    WatchtowerNodeTest() {
+        startNetwork(3, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,5", "4,5", "5,7"})
+    void namesEverySharedSignerOfTwoCertificatesFromDifferentGateways(int threshold, int size) {
+        startNetwork(threshold, size);
+        reportFrom(gateway, certify(0, 100, IntStream.range(0, threshold).toArray()));
+        reportFrom(
+                rivalGateway,
+                certify(99, 5, IntStream.range(size - threshold, size).toArray()));
+
+        assertThat(listConvicted()).containsExactlyInAnyOrderElementsOf(listOperators(size - threshold, threshold));
+        assertThat(feed).allMatch(Evidence::verify);
+    }
+
+    @Test
+    void findsNoEquivocationInAdjacentRangesSplitVotesAndLateVotes() {
+        Payment repeated = network.createPayment(owner, lock, 0, 100);
+        reportFrom(gateway, network.certify(repeated, 0, 1, 2), certify(100, 50, 0, 1, 2));
+        reportFrom(gateway, network.certify(repeated, 3, 4), network.certify(repeated, 0, 1, 2));
+        reportFrom(gateway, certify(500, 10, 0, 1), certify(500, 10, 2, 3), certify(505, 10, 4));
+
+        assertThat(feed).isEmpty();
+        assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 7L);
+    }
+
+    @Test
+    void forgedVotesConvictNobody() {
+        reportFrom(gateway, certify(0, 100, 0, 1, 2));
+        reportFrom(gateway, forge(network.createPayment(owner, lock, 0, 100), 0));
+        reportFrom(stranger, forge(network.createPayment(owner, lock, 0, 100), 1));
+
+        assertThat(feed).isEmpty();
+    }
+
+    @Test
+    void forgedVotesForTheSameSpendsDoNotMaskRealOnes() {
+        Payment first = network.createPayment(owner, lock, 0, 100);
+        Payment second = network.createPayment(owner, lock, 0, 100);
+        for (int index = 0; index < 40; index++) {
+            reportFrom(rivalGateway, forge(first, 2), forge(second, 2));
+        }
+        reportFrom(gateway, network.certify(first, 2));
+        reportFrom(gateway, network.certify(second, 2));
+
+        assertThat(listConvicted()).containsExactlyElementsOf(listOperators(2, 3));
+    }
+
+    @Test
+    void aFloodIsRefusedAndEvictsNoVoteOfAnotherSource() {
+        reportFrom(gateway, certify(0, 100, 0, 1, 2));
+        List<ErrorCode> errors = new ArrayList<>();
+        for (int round = 0; round < 30; round++) {
+            int firstOffset = 1_000 + 100 * round;
+            List<Certificate> forged = IntStream.range(firstOffset, firstOffset + 100)
+                    .mapToObj(offset -> forge(network.createPayment(owner, lock, offset, 1), 0))
+                    .toList();
+            if (call(rivalGateway, new CertificateBundle(forged).encode())
+                    instanceof CallResult.Failure<Empty> failure) {
+                errors.add(failure.code());
+            }
+        }
+        assertThat(errors).isNotEmpty().containsOnly(ErrorCode.OVERLOADED);
+        assertThat((Long) firstNode.getStatus().get("index_bytes")).isLessThan(CONFIG.maxIndexBytes());
+
+        reportFrom(gateway, certify(50, 100, 2, 3, 4));
+        assertThat(listConvicted()).containsExactlyElementsOf(listOperators(2, 3));
+    }
+
+    @Test
+    void keepsVotesForTheRetentionTimeAndThenFreesThem() {
+        reportFrom(gateway, certify(0, 100, 0, 1, 2));
+        simulation.runFor(Duration.ofMillis(CONFIG.retentionMillis() - 1_000));
+        reportFrom(stranger, certify(0, 100, 2));
+        assertThat(feed).hasSize(1);
+
+        simulation.runFor(Duration.ofMillis(2 * CONFIG.retentionMillis()));
+        assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 0L).containsEntry("index_bytes", 0L);
+    }
+
+    @Test
+    void publishesWithOneWatchtowerDeadAndRepeatsReportsWhenItReturns() {
+        WatchtowerClient client = new WatchtowerClient(gateway, directory);
+        getMachine(0).losePower();
+        client.reportVotes(0, new CertificateBundle(List.of(certify(0, 100, 0, 1, 2))).encode());
+        client.reportVotes(0, new CertificateBundle(List.of(certify(0, 100, 2, 3, 4))).encode());
+        simulation.runUntil(() -> !feed.isEmpty(), Duration.ofMillis(500));
+
+        firstNode = startWatchtower(getMachine(0), false);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(firstNode.getStatus()).containsEntry("evidence_count", 1);
+        assertThat(feed).hasSize(1);
+    }
+
+    @Test
+    void publishedEvidenceSurvivesPowerLoss() {
+        call(gateway, new CertificateBundle(List.of(certify(0, 100, 2), certify(0, 100, 2))).encode());
+        simulation.runUntil(() -> !feed.isEmpty(), Duration.ofSeconds(1));
+        getMachine(0).losePower();
+
+        assertThat(startWatchtower(getMachine(0), false).getStatus()).containsEntry("evidence_count", 1);
+    }
+
+    @Test
+    void subscriberMissesNothingAfterAWatchtowerLosesItsDisk() {
+        getMachine(1).kill();
+        reportFrom(gateway, certify(0, 100, 2), certify(0, 100, 2));
+        getMachine(0).kill();
+        getMachine(0).replaceDisk(new SimulatedDisk());
+        startWatchtower(getMachine(0), true);
+        call(gateway, new CertificateBundle(List.of(certify(200, 100, 3), certify(200, 100, 3))).encode());
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(listConvicted()).containsExactlyElementsOf(listOperators(2, 4));
+    }
+
+    @Test
+    void boundsTheEvidenceAgainstOneOperatorAndStillConvictsAnother() {
+        for (int offset = 0; offset < 10; offset++) {
+            reportFrom(gateway, certify(offset, 1, 0), certify(offset, 1, 0));
+        }
+        reportFrom(gateway, certify(100, 1, 1), certify(100, 1, 1));
+
+        assertThat(firstNode.getStatus()).containsEntry("evidence_count", CONFIG.maxEvidencePerOperator() + 1);
+        assertThat(listConvicted()).contains(network.committee.operators().get(1));
+    }
+
+    @Test
+    void acceptsSubmittedEvidenceOnlyIfItIsValidAndAgainstARegisteredOperator() {
+        Certificate first = certify(0, 100, 0);
+        Certificate second = certify(0, 100, 0);
+        Payment third = network.createPayment(owner, lock, 0, 100);
+        SigningKey outsider = network.createKey();
+        List<Evidence> invalid = List.of(
+                pair(first, certify(100, 1, 0)),
+                pair(first, certify(0, 100, 1)),
+                pair(first, forge(third, 0)),
+                new Evidence(
+                        first.spend(),
+                        Vote.sign(network.networkId, first.id(), outsider),
+                        second.spend(),
+                        Vote.sign(network.networkId, second.id(), outsider)));
+        for (Evidence evidence : invalid) {
+            assertThat(getErrorCode(submit(evidence))).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        }
+        assertThat(firstNode.getStatus()).containsEntry("evidence_count", 0);
+
+        assertThat(submit(pair(first, second))).isInstanceOf(CallResult.Success.class);
+        assertThat(submit(pair(second, first))).isInstanceOf(CallResult.Success.class);
+        assertThat(firstNode.getStatus()).containsEntry("evidence_count", 1);
+    }
+
+    @Test
+    void survivesEveryTruncationAndByteFlipOfAReport() {
+        byte[] encoded = new CertificateBundle(List.of(certify(0, 100, 0, 1), certify(100, 1, 1))).encode();
+        for (int length = 0; length < encoded.length; length++) {
+            assertThat(getErrorCode(call(gateway, Arrays.copyOf(encoded, length))))
+                    .isEqualTo(ErrorCode.MALFORMED);
+        }
+        assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 0L);
+        for (int index = 0; index < encoded.length; index++) {
+            byte[] flipped = encoded.clone();
+            flipped[index] ^= 1;
+            call(gateway, flipped);
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(feed).isEmpty();
+    }
+
+    private void startNetwork(int threshold, int size) {
+        network = new TestNetwork(1, threshold, size);
+        simulation = new Simulation(1, network.networkId);
+        owner = network.createKey();
+        lock = network.createLock(owner, 1_000_000);
+        directory = new NetworkDirectory(
+                network.parameters,
+                List.of(),
+                List.of(),
+                List.of(network.committee),
+                List.of(new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:1"), null)),
+                List.of(
+                        new NetworkDirectory.GatewayGroup(List.of(GATEWAY)),
+                        new NetworkDirectory.GatewayGroup(List.of(RIVAL_GATEWAY))),
+                List.of(new NetworkDirectory.WatchtowerGroup(WATCHTOWERS)));
+        firstNode = startWatchtower(simulation.addMachine(WATCHTOWERS.get(0)), true);
+        startWatchtower(simulation.addMachine(WATCHTOWERS.get(1)), true);
+        gateway = simulation.addMachine(GATEWAY).boot();
+        rivalGateway = simulation.addMachine(RIVAL_GATEWAY).boot();
+        stranger = simulation.addClientMachine("stranger").boot();
+        new WatchtowerClient(stranger, directory).subscribeToEvidence(feed::add);
+    }
+
+    private WatchtowerNode startWatchtower(SimulatedMachine machine, boolean initializing) {
+        if (initializing) {
+            WatchtowerNode.initialize(machine.boot().getStorage());
+            machine.kill();
+        }
+        WatchtowerNode node = new WatchtowerNode(machine.boot(), CONFIG, directory);
+        node.start();
+        return node;
+    }
+
+    private SimulatedMachine getMachine(int watchtowerIndex) {
+        return simulation.getMachines().get(WATCHTOWERS.get(watchtowerIndex));
+    }
+
+    private Certificate certify(long offset, long amount, int... operatorIndexes) {
+        return network.certify(network.createPayment(owner, lock, offset, amount), operatorIndexes);
+    }
+
+    /** Returns a vote in the operator's name with the owner's signature. */
+    private Certificate forge(Payment payment, int operatorIndex) {
+        SignedRoot root = new SignedRoot(
+                network.committee.operators().get(operatorIndex),
+                VoteTree.build(network.networkId, List.of(payment.id())),
+                payment.signedSpend().signature());
+        return new Certificate(payment.signedSpend(), List.of(root.getVote(0)));
+    }
+
+    private static Evidence pair(Certificate first, Certificate second) {
+        return new Evidence(
+                first.spend(),
+                first.votes().getFirst(),
+                second.spend(),
+                second.votes().getFirst());
+    }
+
+    private void reportFrom(Environment sender, Certificate... certificates) {
+        new WatchtowerClient(sender, directory).reportVotes(0, new CertificateBundle(List.of(certificates)).encode());
+        simulation.runFor(Duration.ofMillis(200));
+    }
+
+    private CallResult<Empty> call(Environment sender, byte[] encodedBundle) {
+        VoteReport report = new VoteReport(false, encodedBundle);
+        return simulation.await(callback -> sender.getNetwork()
+                .call(WATCHTOWERS.getFirst(), WatchtowerMethods.REPORT_VOTES, report, Duration.ofSeconds(1), callback));
+    }
+
+    private CallResult<Empty> submit(Evidence evidence) {
+        return simulation.await(callback ->
+                new WatchtowerClient(stranger, directory).submitEvidence(WATCHTOWERS.getFirst(), evidence, callback));
+    }
+
+    private static ErrorCode getErrorCode(CallResult<Empty> result) {
+        return result instanceof CallResult.Failure<Empty> failure ? failure.code() : null;
+    }
+
+    private List<PublicKey> listConvicted() {
+        return feed.stream().map(Evidence::operator).toList();
+    }
+
+    private List<PublicKey> listOperators(int fromIndex, int toIndex) {
+        return network.committee.operators().subList(fromIndex, toIndex);
+    }
+}
