@@ -25,6 +25,8 @@ enum Check {
     RECLAIM_LATE("P4"),
     RECLAIM_AMOUNT("P4"),
 
+    INVALID_REQUEST_ACCEPTED("validity"),
+
     ACCEPTED_TWICE("exactly_once"),
     SETTLED_TWICE("exactly_once"),
     RANGE_PAID_TWICE("exactly_once"),

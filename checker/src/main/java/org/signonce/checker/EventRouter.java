@@ -1,6 +1,7 @@
 package org.signonce.checker;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class EventRouter {
             }
             case RECLAIM_RECEIPT -> buckets.addEvent(readKey(fields.duplicate()), type.ordinal(), 0, 0, fields);
             case LEDGER_PAGE -> routePage(block, fields);
-            case EVIDENCE, EQUIVOCATOR, LEDGER_HEADER -> {
+            case EVIDENCE, EQUIVOCATOR, LEDGER_HEADER, INVALID_REQUEST -> {
                 if (isFirstPass) {
                     addNetworkRecord(type, fields);
                 }
@@ -81,6 +82,12 @@ final class EventRouter {
     private void addNetworkRecord(RecordType type, ByteBuffer fields) {
         if (type == RecordType.EQUIVOCATOR) {
             context.committees().addEquivocator(readKey(fields));
+        } else if (type == RecordType.INVALID_REQUEST) {
+            CharSequence description = StandardCharsets.UTF_8.decode(HistoryReader.readByteString(fields));
+            context.findings().addCount("invalid_requests", 1);
+            if (fields.get() == 1) {
+                context.findings().addViolation(Check.INVALID_REQUEST_ACCEPTED, "accepted: %s", description);
+            }
         } else if (type == RecordType.LEDGER_HEADER) {
             context.ledger().addBatch(BatchFields.read(HistoryReader.readByteString(fields), hasher));
         } else {

@@ -356,6 +356,14 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsAnInvalidRequestThatANodeAccepted() throws Exception {
+        history.writer.recordInvalidRequest("forged lock at a gateway", false);
+        history.writer.recordInvalidRequest("forged lock at a guarantor", true);
+        assertThat(expectViolations(Check.INVALID_REQUEST_ACCEPTED).violations())
+                .hasSize(1);
+    }
+
+    @Test
     void rejectsATruncatedOrDamagedFile() throws Exception {
         history.check();
         Path file = directory.resolve("test.history");

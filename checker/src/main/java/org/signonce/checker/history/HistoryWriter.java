@@ -2,6 +2,7 @@ package org.signonce.checker.history;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -84,6 +85,12 @@ public final class HistoryWriter implements AutoCloseable {
         beginRecord(RecordType.EVIDENCE, 9, firstSpend, secondSpend, operatorKey)
                 .put((byte) (verified ? 1 : 0))
                 .putLong(timeMs);
+    }
+
+    /** Records the answer to a request that every honest node must refuse. */
+    public synchronized void recordInvalidRequest(String description, boolean accepted) {
+        beginRecord(RecordType.INVALID_REQUEST, 1, description.getBytes(StandardCharsets.UTF_8))
+                .put((byte) (accepted ? 1 : 0));
     }
 
     /** Declares that the test runs this operator as an equivocator; all others must sign once. */

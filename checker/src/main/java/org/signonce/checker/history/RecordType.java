@@ -13,5 +13,6 @@ public enum RecordType {
     EVIDENCE,
     EQUIVOCATOR,
     LEDGER_HEADER,
-    LEDGER_PAGE
+    LEDGER_PAGE,
+    INVALID_REQUEST
 }
