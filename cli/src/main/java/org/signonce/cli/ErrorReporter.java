@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.storage.StorageException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -74,7 +75,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
                         call);
             case TimeoutException _ -> createFailure(ExitCode.UNAVAILABLE, "timeout", exception);
             case ConnectException _ -> createFailure(ExitCode.UNAVAILABLE, "unavailable", exception);
-            case IOException _ -> createFailure(ExitCode.ERROR, "io_error", exception);
+            case IOException _, StorageException _ -> createFailure(ExitCode.ERROR, "io_error", exception);
             case IllegalStateException _ -> createFailure(ExitCode.ERROR, "invalid_state", exception);
             default -> new CommandException(ExitCode.ERROR, INTERNAL_ERROR, exception.toString());
         };

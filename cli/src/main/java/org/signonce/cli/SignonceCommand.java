@@ -1,5 +1,7 @@
 package org.signonce.cli;
 
+import org.signonce.cli.cluster.ClusterCommand;
+import org.signonce.cli.cluster.NodeCommands;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,6 +13,9 @@ import picocli.CommandLine.ScopeType;
         description = "A payment network in which k of n guarantors make a transfer safe to accept.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            ClusterCommand.class,
+            NodeCommands.Init.class,
+            NodeCommands.Start.class,
             VersionCommand.class,
         },
         footer = "%nIn a source checkout, 'signonce test' runs the format check, the linters and every test.",

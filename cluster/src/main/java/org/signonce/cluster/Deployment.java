@@ -1,11 +1,17 @@
 package org.signonce.cluster;
 
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import org.signonce.cluster.deploy.OrganizationDirectory;
+import org.signonce.cluster.local.Directories;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.tls.TlsIdentity;
 
 /**
  * A generated network on disk.
@@ -71,7 +77,7 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
     }
 
     public Path getNetworkFile() {
-        return directory.resolve("network.json");
+        return directory.resolve(OrganizationDirectory.NETWORK_FILE);
     }
 
     public Path getNodesDirectory() {
@@ -83,18 +89,61 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
     }
 
     public Path getConfigFile(NodeSpec node) {
-        return getNodeDirectory(node).resolve("node.json");
+        return getNodeDirectory(node).resolve(OrganizationDirectory.CONFIG_FILE);
     }
 
     public Path getDataDirectory(NodeSpec node) {
-        return getNodeDirectory(node).resolve("data");
+        return getNodeDirectory(node).resolve(OrganizationDirectory.DATA_DIRECTORY);
     }
 
     public Path getLogFile(NodeSpec node) {
         return getNodeDirectory(node).resolve("node.log");
     }
 
-    public Path getOrganizationDirectory(String organization) {
-        return directory.resolve("organizations").resolve(organization);
+    public Path getOrganizationsDirectory() {
+        return directory.resolve("organizations");
+    }
+
+    public OrganizationDirectory getOrganization(String organization) {
+        return new OrganizationDirectory(getOrganizationsDirectory().resolve(organization));
+    }
+
+    public NetworkDirectory readNetworkDirectory() {
+        return NetworkDirectory.read(getNetworkFile());
+    }
+
+    public SigningKey readIssuerKey() {
+        return KeyFiles.readSigningKey(
+                getOrganization(LEDGER_ORGANIZATION).path().resolve(KeyFiles.ISSUER_KEY));
+    }
+
+    public byte[] readTokenSecret() {
+        return KeyFiles.readSecret(getOrganization(ACQUIRER_ORGANIZATION).path().resolve(KeyFiles.TOKEN_SECRET));
+    }
+
+    public SigningKey readReversalKey() {
+        return getOrganization(ACQUIRER_ORGANIZATION).readSigningKey();
+    }
+
+    public SigningKey readOperatorKey(int operatorIndex) {
+        return getOrganization(NodeLayout.getOrganization(Role.GUARANTOR, operatorIndex))
+                .readSigningKey();
+    }
+
+    public TlsIdentity readAdminIdentity(String organization) {
+        return getOrganization(organization).readAdminIdentity();
+    }
+
+    /** Deletes the generated files, and the directory itself if that leaves it empty. */
+    public void deleteFiles() throws IOException {
+        Directories.deleteRecursively(getNodesDirectory());
+        Directories.deleteRecursively(getOrganizationsDirectory());
+        Files.deleteIfExists(getNetworkFile());
+        Files.deleteIfExists(directory.resolve(MANIFEST_FILE));
+        try {
+            Files.deleteIfExists(directory);
+        } catch (DirectoryNotEmptyException holdsOtherFiles) {
+            // They are the user's.
+        }
     }
 }

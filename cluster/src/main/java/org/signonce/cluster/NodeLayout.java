@@ -51,8 +51,18 @@ public final class NodeLayout {
     }
 
     public static NodeSpec createNode(Role role, int group, int index, String host, int port) {
-        String name = role == Role.WATCHTOWER ? role + "-" + group : role + "-" + group + "-" + index;
-        return new NodeSpec(name, role, getOrganization(role, group), group, index, host, port);
+        String organization = getOrganization(role, group);
+        String name = switch (role) {
+            case GUARANTOR -> getNodeName(organization, index);
+            case LEDGER, GATEWAY -> role + "-" + group + "-" + index;
+            case WATCHTOWER -> organization;
+        };
+        return new NodeSpec(name, role, organization, group, index, host, port);
+    }
+
+    /** Returns the name of an operator's node; {@code index} of its first nodes follows its seed endpoints. */
+    public static String getNodeName(String operatorName, int index) {
+        return operatorName + "-" + index;
     }
 
     public static String getOrganization(Role role, int group) {

@@ -1,11 +1,12 @@
 package org.signonce.cluster;
 
 import java.net.URI;
+import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * The identity and addresses of one node.
  *
- * @param name unique in the network: {@code guarantor-OPERATOR-INDEX}, {@code ledger-PARTITION-INDEX}, {@code
+ * @param name unique in the network: {@code operator-OPERATOR-INDEX}, {@code ledger-PARTITION-INDEX}, {@code
  *     gateway-GROUP-INDEX} or {@code watchtower-INDEX}
  * @param organization the organization whose certificate authority signed the node's certificate
  * @param group the operator, ledger partition, gateway group or watchtower index
@@ -20,9 +21,13 @@ public record NodeSpec(String name, Role role, String organization, int group, i
         return port + 1;
     }
 
-    /** Returns the port of a guarantor's shard map consensus or a gateway's HTTP API. */
+    /** Returns the port of a gateway's HTTP API. */
     public int servicePort() {
         return port + 2;
+    }
+
+    public Endpoint toEndpoint() {
+        return new Endpoint(organization, host, port);
     }
 
     public URI resolveAdminUri(String path) {

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 
 /**
  * The shape of a network, independent of hosts and ports. Every JSON key is optional.
@@ -19,6 +21,7 @@ import org.signonce.protocol.NetworkParameters;
  * @param threshold k, the number of votes in a certificate
  * @param committees number of genesis committees; 0 selects {@code operators / committeeSize}
  * @param shardsPerCommittee initial shards of a committee at each operator; 0 selects {@code nodesPerOperator}
+ * @param replicationFactor members of each shard; 0 selects the default
  * @param ledgerPartitions number of ledger partitions
  * @param gatewayGroups number of groups of three gateways
  * @param watchtowers number of watchtower processes
@@ -30,6 +33,7 @@ import org.signonce.protocol.NetworkParameters;
  * @param linkLossRatio share of messages that the benchmark drops; the servers ignore it
  * @param heapMib heap limit by role in a local cluster; the default depends on the machine's memory
  * @param settings keys that override the defaults in each role's section of the node configuration
+ * @param controller keys that override the defaults of each operator's controller
  */
 @JsonDeserialize(builder = Topology.Builder.class)
 public record Topology(
@@ -39,6 +43,7 @@ public record Topology(
         int threshold,
         int committees,
         int shardsPerCommittee,
+        int replicationFactor,
         int ledgerPartitions,
         int gatewayGroups,
         int watchtowers,
@@ -49,7 +54,8 @@ public record Topology(
         int linkDelayMillis,
         double linkLossRatio,
         Map<Role, Integer> heapMib,
-        Map<Role, Map<String, Object>> settings) {
+        Map<Role, Map<String, Object>> settings,
+        Map<String, Object> controller) {
     public static final int GATEWAYS_PER_GROUP = 3;
 
     public Topology {
@@ -62,11 +68,14 @@ public record Topology(
         }
         committees = committees == 0 ? operators / committeeSize : committees;
         shardsPerCommittee = shardsPerCommittee == 0 ? nodesPerOperator : shardsPerCommittee;
+        replicationFactor = replicationFactor == 0 ? 1 : replicationFactor;
+        requireAtLeast("replication_factor", replicationFactor, 1);
+        requireAtLeast("nodes_per_operator", nodesPerOperator, replicationFactor);
         requireAtLeast("committees", committees, 1);
         requireAtLeast("shards_per_committee", shardsPerCommittee, 1);
         requireAtLeast("ledger_partitions", ledgerPartitions, 1);
         requireAtLeast("gateway_groups", gatewayGroups, 1);
-        requireAtLeast("watchtowers", watchtowers, 0);
+        requireAtLeast("watchtowers", watchtowers, 1);
         requireAtLeast("batch_interval_millis", batchIntervalMillis, 1);
         requireAtLeast("link_delay_millis", linkDelayMillis, 0);
         if (!(linkLossRatio >= 0 && linkLossRatio < 1)) {
@@ -74,6 +83,7 @@ public record Topology(
         }
         heapMib = Collections.unmodifiableMap(new TreeMap<>(heapMib));
         settings = Collections.unmodifiableMap(new TreeMap<>(settings));
+        controller = Collections.unmodifiableMap(new TreeMap<>(controller));
     }
 
     /** Returns a builder that holds the defaults. */
@@ -86,6 +96,20 @@ public record Topology(
         return IntStream.range(0, committeeSize)
                 .mapToObj(member -> (committeeId * committeeSize + member) % operators)
                 .toList();
+    }
+
+    /** Throws {@link IllegalArgumentException} if the margins do not nest. */
+    public NetworkParameters createParameters(
+            NetworkId networkId, PublicKey ledgerKey, PublicKey issuerKey, long genesisTimeMillis) {
+        return new NetworkParameters(
+                networkId,
+                ledgerKey,
+                issuerKey,
+                genesisTimeMillis,
+                batchIntervalMillis,
+                confirmationDepth,
+                acceptMarginMillis,
+                lockLifetimeMillis);
     }
 
     private static void requireAtLeast(String parameter, long value, long minimum) {
@@ -103,6 +127,8 @@ public record Topology(
         private int threshold = 3;
         private int committees;
         private int shardsPerCommittee;
+        private int replicationFactor;
+        private final Map<String, Object> controller = new TreeMap<>();
         private int ledgerPartitions = 2;
         private int gatewayGroups = 1;
         private int watchtowers = 2;
@@ -144,6 +170,16 @@ public record Topology(
 
         public Builder shardsPerCommittee(int value) {
             shardsPerCommittee = value;
+            return this;
+        }
+
+        public Builder replicationFactor(int value) {
+            replicationFactor = value;
+            return this;
+        }
+
+        public Builder controller(Map<String, Object> value) {
+            controller.putAll(value);
             return this;
         }
 
@@ -210,6 +246,7 @@ public record Topology(
                     threshold,
                     committees,
                     shardsPerCommittee,
+                    replicationFactor,
                     ledgerPartitions,
                     gatewayGroups,
                     watchtowers,
@@ -220,7 +257,8 @@ public record Topology(
                     linkDelayMillis,
                     linkLossRatio,
                     heapMib,
-                    settings);
+                    settings,
+                    controller);
         }
     }
 }

@@ -16,7 +16,11 @@ import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
+import org.signonce.cluster.deploy.DeploymentGenerator;
+import org.signonce.cluster.node.NodeContext;
+import org.signonce.cluster.node.NodeInitializer;
 
 /**
  * A deployment whose nodes run as separate processes on this machine. Thread-safe.
@@ -50,7 +54,9 @@ public final class LocalCluster implements AutoCloseable {
             List<NodeSpec> nodes = NodeLayout.assignLoopbackPorts(
                     topology, nodeIndex -> ports.getFirstPort(nodeIndex, NodeSpec.PORT_COUNT));
             var deployment = new Deployment(Files.createDirectories(directory).toRealPath(), topology, nodes);
-            deployment.saveManifest();
+            var generator = new DeploymentGenerator(deployment, /* exposesMetrics= */ false);
+            generator.generateFiles();
+            generator.initializeNodes();
             var cluster = new LocalCluster(deployment, ports);
             cluster.takeOwnership();
             return cluster;
@@ -183,6 +189,31 @@ public final class LocalCluster implements AutoCloseable {
     public void wipeNode(NodeSpec node) throws IOException, InterruptedException {
         killNode(node);
         Directories.deleteRecursively(deployment.getDataDirectory(node));
+        NodeInitializer.initialize(NodeContext.load(deployment.getConfigFile(node)), NodeInitializer.Mode.JOIN);
+    }
+
+    /** Restarts one node at a time, and waits for it to be ready before the next. */
+    public void restartGracefully(List<NodeSpec> nodes, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        for (NodeSpec node : nodes) {
+            progress.accept("Restarting " + node.name());
+            stopNodes(List.of(node));
+            startNode(node);
+            waitUntilReady(List.of(node), _ -> {});
+        }
+    }
+
+    /** Stops the gateways first, so that they can settle what they have accepted. */
+    public void stopAll() throws InterruptedException {
+        stopNodes(deployment.listNodes(Role.GATEWAY));
+        stopNodes(deployment.nodes());
+    }
+
+    /** Kills every node and deletes the cluster's files. */
+    public synchronized void delete() throws IOException, InterruptedException {
+        killNodes(Deployment.load(deployment.directory()).nodes());
+        detach();
+        deployment.deleteFiles();
     }
 
     /** Kills the nodes of an owned cluster. The directory is kept. */

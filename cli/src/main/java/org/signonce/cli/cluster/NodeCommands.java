@@ -1,0 +1,126 @@
+package org.signonce.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cli.ExitCode;
+import org.signonce.cli.Output;
+import org.signonce.cluster.node.NodeContext;
+import org.signonce.cluster.node.NodeInitializer;
+import org.signonce.cluster.node.NodeInitializer.Mode;
+import org.signonce.cluster.node.NodeRunner;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that act on one node of this machine. */
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class NodeCommands {
+    private NodeCommands() {}
+
+    /** A flag overrides an environment variable, which overrides the file. */
+    static final class ConfigOptions {
+        @Option(
+                names = "--config",
+                paramLabel = "FILE",
+                defaultValue = "${env:SIGNONCE_CONFIG:-node.json}",
+                description = "Node configuration. Default: $SIGNONCE_CONFIG, or node.json.")
+        Path configFile;
+
+        @Option(
+                names = "--data-directory",
+                paramLabel = "DIR",
+                defaultValue = "${env:SIGNONCE_DATA_DIRECTORY}",
+                description = "Overrides data_directory; also $SIGNONCE_DATA_DIRECTORY.")
+        @Nullable
+        Path dataDirectory;
+
+        @Option(
+                names = "--listen-host",
+                paramLabel = "HOST",
+                defaultValue = "${env:SIGNONCE_LISTEN_HOST}",
+                description = "Overrides listen_host; also $SIGNONCE_LISTEN_HOST.")
+        @Nullable
+        String listenHost;
+
+        @Option(
+                names = "--admin-address",
+                paramLabel = "HOST:PORT",
+                defaultValue = "${env:SIGNONCE_ADMIN_ADDRESS}",
+                description = "Overrides admin_address; also $SIGNONCE_ADMIN_ADDRESS.")
+        @Nullable
+        String adminAddress;
+
+        NodeContext loadContext() {
+            Map<String, Object> overrides = new HashMap<>();
+            overrides.compute(
+                    "data_directory", (_, _) -> dataDirectory == null ? null : dataDirectory.toAbsolutePath());
+            overrides.compute("listen_host", (_, _) -> listenHost);
+            overrides.compute("admin_address", (_, _) -> adminAddress);
+            return NodeContext.load(configFile, overrides);
+        }
+    }
+
+    /** {@code signonce init}. */
+    @Command(
+            name = "init",
+            description = {
+                "Create the empty data directory of one node.",
+                "By default the node joins: it replaces a lost disk or extends an operator, and catches up before it"
+                        + " serves."
+            })
+    public static final class Init implements Callable<Integer> {
+        static final class History {
+            @Option(
+                    names = "--genesis",
+                    description = "First start of a new network or operator. Never use it for one that has signed.")
+            boolean genesis;
+
+            @Option(
+                    names = "--after-total-loss",
+                    description = "The operator's shard map is lost: all its shards stay closed until 'shard reopen'.")
+            boolean totalLoss;
+        }
+
+        @Mixin
+        private final ConfigOptions options = new ConfigOptions();
+
+        @Mixin
+        private final Output output = new Output();
+
+        @ArgGroup
+        History history = new History();
+
+        @Override
+        public Integer call() throws IOException {
+            NodeContext context = options.loadContext();
+            Mode mode = history.genesis ? Mode.GENESIS : history.totalLoss ? Mode.TOTAL_LOSS : Mode.JOIN;
+            NodeInitializer.initialize(context, mode);
+            output.printResult(
+                    Map.of("node", context.config().name(), "data_directory", context.getDataDirectory()),
+                    "Initialized %s in %s".formatted(context.config().name(), context.getDataDirectory()));
+            return ExitCode.OK;
+        }
+    }
+
+    /** {@code signonce start}. */
+    @Command(
+            name = "start",
+            description = {
+                "Run one node in the foreground, with JSON logs on stderr.",
+                "SIGTERM stops it gracefully. It refuses a data directory that 'init' has not created."
+            })
+    public static final class Start implements Runnable {
+        @Mixin
+        private final ConfigOptions options = new ConfigOptions();
+
+        @Override
+        public void run() {
+            NodeRunner.run(options.loadContext(), NodeContext::createNode);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package org.signonce.cluster.node;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.Node;
+import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.Endpoint;
+
+/** Serves {@code /livez}, {@code /readyz}, {@code /status} and {@code /metrics} over plain HTTP. */
+final class AdminServer implements AutoCloseable {
+    private static final Duration EVENT_LOOP_TIMEOUT = Duration.ofSeconds(5);
+    private static final int THREAD_COUNT = 4;
+    private static final String TEXT = "text/plain; charset=utf-8";
+
+    private record Page(int statusCode, String contentType, String body) {
+        static final Page OK = new Page(200, TEXT, "ok\n");
+
+        static Page createUnavailable(String reason) {
+            return new Page(503, TEXT, reason + "\n");
+        }
+    }
+
+    private final ProductionEnvironment environment;
+    private final HttpServer server;
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            THREAD_COUNT, Thread.ofPlatform().name("admin-", 0).daemon().factory());
+    private volatile @Nullable Node node;
+    private volatile boolean stopping;
+
+    AdminServer(NodeContext context, ProductionEnvironment environment) throws IOException {
+        this.environment = environment;
+        Endpoint address = Endpoint.of(
+                context.identity().getOrganization(), context.config().adminAddress());
+        server = HttpServer.create();
+        try {
+            server.bind(new InetSocketAddress(address.host(), address.port()), 0);
+        } catch (IOException e) {
+            throw new ConfigException("cannot listen on admin_address=%s: %s".formatted(address.toAddress(), e), e);
+        }
+        server.setExecutor(threads);
+        server.createContext("/", this::handleRequest);
+        server.start();
+        environment.runOnLoop(
+                () -> registerProcessMetrics(context.getDataDirectory().toFile()));
+    }
+
+    /** Ends the recovery phase, during which the node is alive but its event loop may be blocked. */
+    void setNode(Node started) {
+        node = started;
+    }
+
+    void markStopping() {
+        stopping = true;
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        threads.shutdownNow();
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Page page = exchange.getRequestMethod().equals("GET")
+                    ? createPage(exchange.getRequestURI().getPath())
+                    : new Page(405, TEXT, "only GET is supported\n");
+            byte[] body = page.body().getBytes(StandardCharsets.UTF_8);
+            exchange.getResponseHeaders().set("Content-Type", page.contentType());
+            exchange.sendResponseHeaders(page.statusCode(), body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    private Page createPage(String path) {
+        return switch (path) {
+            case "/livez" -> node == null ? Page.OK : createPageOnLoop(_ -> Page.OK);
+            case "/readyz" ->
+                createPageOnLoop(
+                        _ -> isReady() ? Page.OK : Page.createUnavailable(stopping ? "stopping" : "catching up"));
+            case "/status" ->
+                createPageOnLoop(started -> new Page(200, "application/json", Json.format(started.getStatus()) + "\n"));
+            case "/metrics" ->
+                createPageOnLoop(_ -> new Page(
+                        200, TEXT + "; version=0.0.4", environment.getMetrics().formatPrometheusText()));
+            default -> new Page(404, TEXT, "the paths are /livez, /readyz, /status and /metrics\n");
+        };
+    }
+
+    private Page createPageOnLoop(Function<Node, Page> function) {
+        Node started = node;
+        if (started == null) {
+            return Page.createUnavailable("recovering");
+        }
+        try {
+            return environment
+                    .<Page>submit(callback -> callback.accept(function.apply(started)))
+                    .get(EVENT_LOOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            return Page.createUnavailable("the event loop did not answer: " + e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Page.createUnavailable("stopping");
+        }
+    }
+
+    private boolean isReady() {
+        Node started = node;
+        return started != null && !stopping && started.isReady();
+    }
+
+    private void registerProcessMetrics(File dataDirectory) {
+        Metrics metrics = environment.getMetrics();
+        Runtime runtime = Runtime.getRuntime();
+        metrics.registerGauge("signonce_ready", "1 while /readyz succeeds.", () -> isReady() ? 1 : 0);
+        metrics.registerGauge("signonce_disk_free_bytes", "Usable space of the data volume.", () ->
+                (double) dataDirectory.getUsableSpace());
+        metrics.registerGauge("signonce_heap_used_bytes", "Heap in use.", () ->
+                (double) (runtime.totalMemory() - runtime.freeMemory()));
+        metrics.registerGauge("signonce_heap_limit_bytes", "Heap limit.", () -> (double) runtime.maxMemory());
+        metrics.registerGauge(
+                "signonce_cpu_seconds",
+                "CPU time of the process since it started.",
+                () -> ProcessHandle.current()
+                                .info()
+                                .totalCpuDuration()
+                                .orElse(Duration.ZERO)
+                                .toMillis()
+                        / 1e3);
+        metrics.registerGauge(
+                "signonce_gc_seconds",
+                "Garbage collection time since the process started.",
+                () -> ManagementFactory.getGarbageCollectorMXBeans().stream()
+                                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                                .sum()
+                        / 1e3);
+    }
+}

@@ -1,0 +1,107 @@
+package org.signonce.cluster.node;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.signonce.cluster.KeyFiles;
+import org.signonce.gateway.AcquirerSecrets;
+import org.signonce.gateway.GatewayConfig;
+import org.signonce.gateway.GatewayNode;
+import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.GuarantorNode;
+import org.signonce.guarantor.control.ControllerConfig;
+import org.signonce.guarantor.control.OperatorNode;
+import org.signonce.guarantor.control.ratis.RaftSettings;
+import org.signonce.guarantor.control.ratis.RatisShardMapStore;
+import org.signonce.guarantor.map.NodeEntry;
+import org.signonce.ledger.LedgerConfig;
+import org.signonce.ledger.LedgerNode;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.Node;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.tls.TlsIdentity;
+import org.signonce.watchtower.WatchtowerConfig;
+import org.signonce.watchtower.WatchtowerNode;
+
+/** A node's configuration together with the files that it names. */
+public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory directory, TlsIdentity identity) {
+    public static NodeContext load(Path configFile) {
+        return load(configFile, Map.of());
+    }
+
+    public static NodeContext load(Path configFile, Map<String, Object> overrides) {
+        Path file = configFile.toAbsolutePath();
+        NodeConfig config = NodeConfig.read(file, overrides);
+        return new NodeContext(
+                file,
+                config,
+                NetworkDirectory.read(file.resolveSibling(config.networkFile())),
+                TlsIdentity.read(file.resolveSibling(config.tlsFile())));
+    }
+
+    public Endpoint getEndpoint() {
+        return Endpoint.of(identity.getOrganization(), config.address());
+    }
+
+    public Path getDataDirectory() {
+        return configFile.resolveSibling(config.dataDirectory());
+    }
+
+    public SigningKey readSigningKey() {
+        return KeyFiles.readSigningKey(
+                configFile.resolveSibling(NodeConfig.requireKey("signing_key_file", config.signingKeyFile())));
+    }
+
+    /** Creates the configured role on {@code environment}, without starting it. */
+    public Node createNode(Environment environment) {
+        return switch (config.role()) {
+            case GUARANTOR -> createGuarantor(environment);
+            case LEDGER ->
+                new LedgerNode(
+                        environment,
+                        readSettings(LedgerConfig.createDefault(), LedgerConfig.class),
+                        directory,
+                        readSigningKey(),
+                        getEndpoint());
+            case GATEWAY -> createGateway(environment);
+            case WATCHTOWER ->
+                new WatchtowerNode(
+                        environment, readSettings(WatchtowerConfig.DEFAULTS, WatchtowerConfig.class), directory);
+        };
+    }
+
+    /** Returns the genesis committees in which this node's operator votes. */
+    List<Integer> listCommitteeIds() {
+        PublicKey operatorKey = readSigningKey().getPublicKey();
+        return directory.committees().stream()
+                .filter(committee -> committee.operators().contains(operatorKey))
+                .map(Committee::id)
+                .toList();
+    }
+
+    private Node createGuarantor(Environment environment) {
+        var self = new NodeEntry(config.name(), getEndpoint(), false);
+        var store = new RatisShardMapStore(
+                environment, directory.parameters().networkId(), self, getDataDirectory(), RaftSettings.DEFAULT);
+        GuarantorConfig settings = readSettings(GuarantorConfig.DEFAULTS, GuarantorConfig.class);
+        ControllerConfig controllerConfig = NodeConfig.applySection(
+                configFile + " controller", config.controller(), ControllerConfig.DEFAULTS, ControllerConfig.class);
+        var member = new GuarantorNode(environment, settings, directory, config.name(), readSigningKey(), store);
+        return new OperatorNode(environment, controllerConfig, self, listCommitteeIds(), store, member);
+    }
+
+    private Node createGateway(Environment environment) {
+        Path secretFile = NodeConfig.requireKey("token_secret_file", config.tokenSecretFile());
+        var secrets = new AcquirerSecrets(KeyFiles.readSecret(configFile.resolveSibling(secretFile)), readSigningKey());
+        GatewayConfig settings = readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
+        return new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
+    }
+
+    private <T> T readSettings(T defaults, Class<T> type) {
+        return NodeConfig.applySection(configFile + " settings", config.settings(), defaults, type);
+    }
+}

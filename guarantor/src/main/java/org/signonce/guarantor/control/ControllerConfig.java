@@ -1,0 +1,47 @@
+package org.signonce.guarantor.control;
+
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.protocol.Arguments;
+
+/**
+ * The tuning of an operator's controller. A configuration file overrides keys of {@link #DEFAULTS}.
+ *
+ * @param replicationFactor members of each shard; with fewer than 3, a lost disk can close a shard for good
+ * @param pollIntervalMillis time between two status requests to a node
+ * @param failureTimeoutMillis a node that leaves a status request unanswered for this long is replaced in its shards
+ * @param copyBytesPerSecond the rate at which a new member copies a shard that still signs
+ * @param rebalanceDelayMillis how long all nodes must be stable before shards are rebalanced or split
+ * @param splitVotesPerSecond the least rate at which a shard counts as hot
+ * @param maxShardsPerNode automatic splits stop at this many shards for each node
+ */
+public record ControllerConfig(
+        int replicationFactor,
+        int pollIntervalMillis,
+        int failureTimeoutMillis,
+        long copyBytesPerSecond,
+        int rebalanceDelayMillis,
+        int splitVotesPerSecond,
+        int maxShardsPerNode) {
+    public static final ControllerConfig DEFAULTS = new ControllerConfig(3, 250, 1_500, 16L << 20, 15_000, 5_000, 8);
+
+    public ControllerConfig {
+        Arguments.requireInRange("replication_factor", replicationFactor, 1, ShardConfiguration.MAX_MEMBERS);
+        Arguments.requirePositive("poll_interval_millis", pollIntervalMillis);
+        Arguments.requirePositive("failure_timeout_millis", failureTimeoutMillis);
+        Arguments.requirePositive("copy_bytes_per_second", copyBytesPerSecond);
+        Arguments.requirePositive("rebalance_delay_millis", rebalanceDelayMillis);
+        Arguments.requirePositive("split_votes_per_second", splitVotesPerSecond);
+        Arguments.requirePositive("max_shards_per_node", maxShardsPerNode);
+    }
+
+    public ControllerConfig withReplicationFactor(int memberCount) {
+        return new ControllerConfig(
+                memberCount,
+                pollIntervalMillis,
+                failureTimeoutMillis,
+                copyBytesPerSecond,
+                rebalanceDelayMillis,
+                splitVotesPerSecond,
+                maxShardsPerNode);
+    }
+}

@@ -1,0 +1,47 @@
+package org.signonce.guarantor.control.ratis;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.signonce.runtime.config.AtomicFiles;
+
+/**
+ * Ratis's storage directory, and the fsync calls that Ratis omits. Ratis 3.3.1 syncs the content of its log and of its
+ * term and vote file, but no directory after a creation or rename, and no snapshot that it received from a leader.
+ */
+record RaftDirectory(Path root, UUID groupId) {
+    /** Makes the names of the log segments and of the term and vote file durable. */
+    void syncLogDirectory() throws IOException {
+        AtomicFiles.syncPath(root.resolve(groupId.toString()).resolve("current"));
+    }
+
+    /** Makes every file and directory durable, including the entry of the root itself. */
+    void syncAll() throws IOException {
+        syncTree(root);
+        AtomicFiles.syncPath(root.resolve(".."));
+    }
+
+    private static void syncTree(Path path) throws IOException {
+        try {
+            if (Files.isDirectory(path)) {
+                List<Path> children;
+                try (Stream<Path> entries = Files.list(path)) {
+                    children = entries.toList();
+                }
+                for (Path child : children) {
+                    syncTree(child);
+                }
+            }
+            // Closing any descriptor of Ratis's lock file would release its POSIX lock.
+            if (!path.endsWith("in_use.lock")) {
+                AtomicFiles.syncPath(path);
+            }
+        } catch (NoSuchFileException concurrentlyRemoved) {
+            // The sync of the parent directory covers the rename or deletion.
+        }
+    }
+}

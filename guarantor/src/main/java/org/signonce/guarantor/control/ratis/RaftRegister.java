@@ -1,0 +1,303 @@
+package org.signonce.guarantor.control.ratis;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.function.CheckedBiFunction;
+import org.apache.ratis.util.function.CheckedFunction;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.control.ratis.RegisterStateMachine.Outcome;
+import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * One node's Ratis server behind an event-loop interface. Ratis's calls may block, so they run on a bounded pool and
+ * their results return to the event loop.
+ */
+final class RaftRegister {
+    private static final int MAX_THREADS = 32;
+    private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(5);
+
+    private record Running(RaftServer server, RaftServer.Division division) {}
+
+    private final Environment environment;
+    private final Endpoint endpoint;
+    private final RaftDirectory directory;
+    private final RaftSettings settings;
+    private final RaftPeerId peerId;
+    private final RaftGroup group;
+    private final Consumer<Value> onValue;
+    private final ClientId clientId = ClientId.randomId();
+    private final ExecutorService pool = new ThreadPoolExecutor(
+            0,
+            MAX_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("shard-map-", 0).daemon().factory());
+    private volatile @Nullable Running running;
+    private volatile boolean stopped;
+    private volatile long syncedTerm = -1;
+
+    /**
+     * Creates a register that is not yet started.
+     *
+     * @param genesisVoters the first configuration, or empty for a peer that waits to be added by a leader
+     * @param onValue receives each value that this peer applies, on the event loop
+     */
+    RaftRegister(
+            Environment environment,
+            Endpoint endpoint,
+            RaftDirectory directory,
+            RaftSettings settings,
+            Voter self,
+            List<Voter> genesisVoters,
+            Consumer<Value> onValue) {
+        this.environment = environment;
+        this.endpoint = endpoint;
+        this.directory = directory;
+        this.settings = settings;
+        this.peerId = self.toPeer().getId();
+        this.group = RaftGroup.valueOf(
+                RaftGroupId.valueOf(directory.groupId()),
+                genesisVoters.stream().map(Voter::toPeer).toList());
+        this.onValue = onValue;
+    }
+
+    void start() {
+        serve(RaftMethods.REQUEST_VOTE, request -> request.getServerRequest(), (server, request) -> {
+            var reply = server.requestVote(request);
+            directory.syncLogDirectory();
+            return reply;
+        });
+        serve(RaftMethods.APPEND_ENTRIES, request -> request.getServerRequest(), (server, request) -> {
+            var reply = server.appendEntries(request);
+            if (reply.getTerm() != syncedTerm) {
+                directory.syncLogDirectory();
+                syncedTerm = reply.getTerm();
+            }
+            return reply;
+        });
+        serve(RaftMethods.INSTALL_SNAPSHOT, request -> request.getServerRequest(), (server, request) -> {
+            var reply = server.installSnapshot(request);
+            directory.syncAll();
+            return reply;
+        });
+        serve(RaftMethods.START_ELECTION, request -> request.getServerRequest(), RaftServer::startLeaderElection);
+        supervise();
+    }
+
+    /** Closes the Ratis server and then runs {@code onStopped} on the event loop. */
+    void stop(Runnable onStopped) {
+        stopped = true;
+        Thread.ofPlatform().name("shard-map-stop").daemon().start(() -> {
+            close();
+            environment.execute(onStopped);
+        });
+    }
+
+    /** Closes the Ratis server and blocks until its threads have ended. Thread-safe. */
+    synchronized void close() {
+        stopped = true;
+        try {
+            closeServer();
+        } catch (IOException e) {
+            environment.halt("the shard map could not be closed", e);
+        }
+        pool.shutdown();
+    }
+
+    /** Returns whether this peer believes that it leads. Another peer may already lead in a later term. */
+    boolean isLeader() {
+        Running current = running;
+        return current != null && !stopped && current.division().getInfo().isLeaderReady();
+    }
+
+    List<Voter> listVoters() {
+        Running current = running;
+        return current == null
+                ? List.of()
+                : current.division().getRaftConf().getCurrentPeers().stream()
+                        .map(Voter::fromPeer)
+                        .toList();
+    }
+
+    void propose(Value proposal, Consumer<CallResult<Outcome>> callback) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(peerId)
+                .setGroupId(group.getGroupId())
+                .setCallId(CallId.getAndIncrement())
+                .setMessage(Message.valueOf(proposal.encode()))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        submit(
+                server -> server.submitClientRequestAsync(request),
+                result -> callback.accept(
+                        result.map(reply -> Outcome.decode(reply.getMessage().getContent()))));
+    }
+
+    /** Moves from {@code expected} to {@code next} in one joint-consensus change. */
+    void replaceVoters(List<Voter> expected, List<Voter> next, Consumer<CallResult<RaftClientReply>> callback) {
+        var arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(expected.stream().map(Voter::toPeer).toList())
+                .setServersInNewConf(next.stream().map(Voter::toPeer).toList())
+                .build();
+        var request =
+                new SetConfigurationRequest(clientId, peerId, group.getGroupId(), CallId.getAndIncrement(), arguments);
+        submit(server -> server.setConfigurationAsync(request), callback);
+    }
+
+    void transferLeadership(Voter successor, Consumer<CallResult<RaftClientReply>> callback) {
+        var request = new TransferLeadershipRequest(
+                clientId,
+                peerId,
+                group.getGroupId(),
+                CallId.getAndIncrement(),
+                successor.toPeer().getId(),
+                settings.electionTimeout().toMillis());
+        submit(server -> server.transferLeadershipAsync(request), callback);
+    }
+
+    /** Ratis closes a peer that was removed from the group; it is started again so that it can be added later. */
+    private void supervise() {
+        Running current = running;
+        if (stopped || (current != null && current.division().getInfo().isAlive())) {
+            scheduleSupervision();
+            return;
+        }
+        Thread.ofPlatform().name("shard-map-start").daemon().start(() -> {
+            try {
+                restartServer();
+                environment.execute(this::scheduleSupervision);
+            } catch (IOException | RuntimeException e) {
+                environment.halt("the shard map in %s could not be opened".formatted(directory.root()), e);
+            }
+        });
+    }
+
+    private void scheduleSupervision() {
+        if (!stopped) {
+            environment.schedule(SUPERVISION_INTERVAL, this::supervise);
+        }
+    }
+
+    private synchronized void restartServer() throws IOException {
+        if (stopped) {
+            return;
+        }
+        closeServer();
+        Files.createDirectories(directory.root());
+        var transport = new RaftTransport(
+                environment, endpoint, directory, settings.electionTimeout().multipliedBy(2));
+        RaftServer server = RaftServer.newBuilder()
+                .setServerId(peerId)
+                .setGroup(group)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(settings.toProperties(directory))
+                .setParameters(transport.toParameters())
+                .setStateMachine(new RegisterStateMachine(
+                        directory, value -> environment.execute(() -> onValue.accept(value)), environment::halt))
+                .build();
+        server.start();
+        running = new Running(server, server.getDivision(group.getGroupId()));
+    }
+
+    private void closeServer() throws IOException {
+        Running current = running;
+        running = null;
+        if (current != null) {
+            current.server().close();
+        }
+    }
+
+    private <Q, R> void serve(
+            Method<Q, R> method,
+            Function<Q, RaftRpcRequestProto> getHeader,
+            CheckedBiFunction<RaftServer, Q, R, IOException> handler) {
+        environment.getNetwork().register(method, (caller, request, responder) -> {
+            // Ratis ignores the addressee, so a node with a new disk would answer for the peer that it replaces.
+            if (!getHeader.apply(request).getReplyId().equals(peerId.toByteString())) {
+                responder.fail(ErrorCode.NOT_FOUND, "this node now runs peer " + peerId);
+                return;
+            }
+            runOnPool(server -> CompletableFuture.completedFuture(handler.apply(server, request)), result -> {
+                switch (result) {
+                    case CallResult.Success<R>(R response) -> responder.respond(response);
+                    case CallResult.Failure<R> failure -> responder.fail(failure.code(), failure.message());
+                }
+            });
+        });
+    }
+
+    private void submit(
+            CheckedFunction<RaftServer, CompletableFuture<RaftClientReply>, IOException> operation,
+            Consumer<CallResult<RaftClientReply>> callback) {
+        runOnPool(server -> operation.apply(server).thenApply(RaftRegister::requireSuccess), callback);
+    }
+
+    private static RaftClientReply requireSuccess(RaftClientReply reply) {
+        if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+        }
+        return reply;
+    }
+
+    private <R> void runOnPool(
+            CheckedFunction<RaftServer, CompletableFuture<R>, IOException> operation,
+            Consumer<CallResult<R>> callback) {
+        CompletableFuture<R> future;
+        try {
+            future = CompletableFuture.completedFuture(operation).thenComposeAsync(this::applyToServer, pool);
+        } catch (RejectedExecutionException e) {
+            future = CompletableFuture.failedFuture(e);
+        }
+        var _ = future.orTimeout(OPERATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((value, error) -> environment.execute(() -> callback.accept(
+                        error == null
+                                ? new CallResult.Success<>(value)
+                                : new CallResult.Failure<>(ErrorCode.UNAVAILABLE, "shard map: " + error))));
+    }
+
+    private <R> CompletableFuture<R> applyToServer(
+            CheckedFunction<RaftServer, CompletableFuture<R>, IOException> operation) {
+        Running current = running;
+        try {
+            if (current == null) {
+                throw new IOException("the consensus server is not running");
+            }
+            return operation.apply(current.server());
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

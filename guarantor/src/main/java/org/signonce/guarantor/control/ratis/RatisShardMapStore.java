@@ -1,0 +1,175 @@
+package org.signonce.guarantor.control.ratis;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.control.ratis.RegisterStateMachine.Outcome;
+import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
+import org.signonce.guarantor.map.NodeEntry;
+import org.signonce.guarantor.map.ShardMap;
+import org.signonce.guarantor.map.ShardMapStore;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.storage.Storage;
+
+/**
+ * An operator's shard map in embedded Apache Ratis. Reads and updates succeed only on the leader; subscribers on every
+ * node receive committed maps. All methods except {@link #close} are called on the event loop.
+ */
+public final class RatisShardMapStore implements ShardMapStore, AutoCloseable {
+    private static final String DIRECTORY_NAME = "shard-map";
+    private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final PeerIdentity identity;
+    private final Voter self;
+    private final RaftRegister register;
+    private final PeerSynchronizer synchronizer;
+    private final List<Consumer<ShardMap>> listeners = new ArrayList<>();
+    private @Nullable ShardMap latestMap;
+
+    /** Opens the store of an initialized {@code dataDirectory}, which also holds the environment's storage. */
+    public RatisShardMapStore(
+            Environment environment, NetworkId networkId, NodeEntry node, Path dataDirectory, RaftSettings settings) {
+        this.environment = environment;
+        this.networkId = networkId;
+        identity = PeerIdentity.load(environment.getStorage(), networkId);
+        self = new Voter(node.nodeId(), identity.diskId(), node.endpoint().toAddress());
+        String groupName = networkId + "/" + node.endpoint().organization();
+        var directory = new RaftDirectory(
+                dataDirectory.resolve(DIRECTORY_NAME),
+                UUID.nameUUIDFromBytes(groupName.getBytes(StandardCharsets.UTF_8)));
+        register = new RaftRegister(
+                environment,
+                node.endpoint(),
+                directory,
+                settings,
+                self,
+                identity.listGenesisVoters(self),
+                value -> learnMap(decodeMap(value)));
+        synchronizer = new PeerSynchronizer(environment, register, settings.voterTimeout());
+    }
+
+    /** Prepares a node of a new operator. Its first four nodes are the voters, and all get the same map. */
+    public static void initializeGenesis(Storage storage, ShardMap genesisMap) {
+        new PeerIdentity(Voter.GENESIS_DISK_ID, genesisMap).save(storage);
+    }
+
+    /** Prepares a new or replaced disk, which takes no part in consensus until the leader adds it. */
+    public static void initializeJoining(Storage storage, RandomGenerator random) {
+        new PeerIdentity(random.nextLong(1, Long.MAX_VALUE), null).save(storage);
+    }
+
+    public void start() {
+        environment.getNetwork().register(PeerSynchronizer.SYNCHRONIZE, (caller, request, responder) -> {
+            if (request.map() != null) {
+                learnMap(request.map());
+            }
+            responder.respond(new PeerSynchronizer.Response(self, latestMap == null ? 0 : latestMap.version()));
+        });
+        register.start();
+        tick();
+    }
+
+    /** Hands over leadership, so that the other nodes need not wait for an election timeout, and closes Ratis. */
+    public void stop(Runnable onStopped) {
+        Optional<Voter> successor = synchronizer.listReachablePeers().stream()
+                .filter(peer -> !peer.equals(self) && register.listVoters().contains(peer))
+                .findFirst();
+        if (isLeader() && successor.isPresent()) {
+            register.transferLeadership(successor.get(), _ -> register.stop(onStopped));
+        } else {
+            register.stop(onStopped);
+        }
+    }
+
+    /** Ends Ratis's threads. Blocks, and may be called from any thread. */
+    @Override
+    public void close() {
+        register.close();
+    }
+
+    /** Returns whether this node believes that it leads. Safety never depends on the answer. */
+    public boolean isLeader() {
+        return register.isLeader();
+    }
+
+    /** Returns the peer IDs of the voters, as far as this node knows. */
+    public List<String> listVoterIds() {
+        return register.listVoters().stream().map(Voter::getPeerId).sorted().toList();
+    }
+
+    public String getPeerId() {
+        return self.getPeerId();
+    }
+
+    @Override
+    public void read(Consumer<CallResult<ShardMap>> callback) {
+        register.propose(Value.EMPTY, result -> {
+            ShardMap genesisMap = identity.genesisMap();
+            if (!(result instanceof CallResult.Success<Outcome>(Outcome outcome))
+                    || outcome.value().version() > 0) {
+                callback.accept(result.map(current -> decodeMap(current.value())));
+            } else if (genesisMap != null) {
+                register.propose(
+                        encodeMap(genesisMap),
+                        first -> callback.accept(first.map(current -> decodeMap(current.value()))));
+            } else {
+                callback.accept(new CallResult.Failure<>(ErrorCode.UNAVAILABLE, "the shard map has no first version"));
+            }
+        });
+    }
+
+    @Override
+    public void compareAndSet(ShardMap next, Consumer<CallResult<Boolean>> callback) {
+        register.propose(encodeMap(next), result -> callback.accept(result.map(Outcome::stored)));
+    }
+
+    @Override
+    public void subscribe(Consumer<ShardMap> listener) {
+        listeners.add(listener);
+        ShardMap known = latestMap;
+        if (known != null) {
+            environment.execute(() -> listener.accept(known));
+        }
+    }
+
+    private void tick() {
+        environment.schedule(TICK_INTERVAL, this::tick);
+        if (!isLeader()) {
+            synchronizer.reset();
+        } else if (latestMap != null) {
+            synchronizer.publishMap(latestMap);
+            synchronizer.repairVoters(latestMap);
+        }
+    }
+
+    private void learnMap(ShardMap map) {
+        if (latestMap != null && map.version() <= latestMap.version()) {
+            return;
+        }
+        latestMap = map;
+        if (isLeader()) {
+            synchronizer.publishMap(map);
+        }
+        listeners.forEach(listener -> listener.accept(map));
+    }
+
+    private static Value encodeMap(ShardMap map) {
+        return new Value(map.version(), ShardMap.CODEC.encode(map));
+    }
+
+    private ShardMap decodeMap(Value value) {
+        return ShardMap.CODEC.decode(networkId, value.content());
+    }
+}
