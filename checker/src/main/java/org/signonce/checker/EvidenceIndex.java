@@ -12,10 +12,13 @@ import org.signonce.checker.wire.SpendFields;
 final class EvidenceIndex {
     static final long NEVER = Long.MAX_VALUE;
 
+    /** The default bound of a watchtower's feed for one operator. */
+    private static final int MAX_EVIDENCE_PER_OPERATOR = 20_000;
+
     private record Equivocation(Bytes32 operator, Set<Bytes32> spendIds) {}
 
     private final Map<Equivocation, Long> timesMs = new ConcurrentHashMap<>();
-    private final Map<Bytes32, Long> convictionTimesMs = new ConcurrentHashMap<>();
+    private final Map<Bytes32, Integer> entryCounts = new ConcurrentHashMap<>();
     private final Queue<String> invalidEvidence = new ConcurrentLinkedQueue<>();
 
     void addEvidence(SpendFields first, SpendFields second, Bytes32 operator, boolean verified, long timeMs) {
@@ -24,7 +27,7 @@ final class EvidenceIndex {
             return;
         }
         timesMs.merge(new Equivocation(operator, Set.of(first.id(), second.id())), timeMs, Math::min);
-        convictionTimesMs.merge(operator, timeMs, Math::min);
+        entryCounts.merge(operator, 1, Integer::sum);
     }
 
     /** Returns when evidence of these two votes first arrived, or {@link #NEVER}. */
@@ -32,16 +35,16 @@ final class EvidenceIndex {
         return timesMs.getOrDefault(new Equivocation(operator, Set.of(firstSpendId, secondSpendId)), NEVER);
     }
 
-    /** Returns when any evidence against {@code operator} first arrived, or {@link #NEVER}. */
-    long getConvictionTimeMs(Bytes32 operator) {
-        return convictionTimesMs.getOrDefault(operator, NEVER);
+    /** Returns whether a feed may have stopped storing evidence against this long-convicted operator. */
+    boolean isFeedFull(Bytes32 operator) {
+        return entryCounts.getOrDefault(operator, 0) >= MAX_EVIDENCE_PER_OPERATOR;
     }
 
     void checkEvidence(CommitteeTable committees, Findings findings) {
-        findings.addCount("max_convicted_operators", convictionTimesMs.size());
+        findings.addCount("max_convicted_operators", entryCounts.size());
         findings.addCount("max_evidence_records", timesMs.size());
         invalidEvidence.forEach(text -> findings.addViolation(Check.EVIDENCE_FALSE, "invalid evidence: %s", text));
-        for (Bytes32 operator : convictionTimesMs.keySet()) {
+        for (Bytes32 operator : entryCounts.keySet()) {
             if (!committees.isEquivocator(operator)) {
                 findings.addViolation(Check.DOUBLE_SIGNATURE, "valid evidence names honest operator %s", operator);
             }

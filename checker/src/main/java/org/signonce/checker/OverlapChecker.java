@@ -109,10 +109,6 @@ final class OverlapChecker {
         return equivocatorCount;
     }
 
-    /**
-     * Feeds keep a bounded amount of evidence for each operator, so evidence of another equivocation satisfies the
-     * deadline too. The reported delay is that of this pair's own evidence whenever it was published.
-     */
     private void checkEvidenceDelay(SpendHistory first, SpendHistory second, int member) {
         long shownTimeMs = Math.max(first.getShownTimeMs(member), second.getShownTimeMs(member));
         if (shownTimeMs == EvidenceIndex.NEVER) {
@@ -121,15 +117,13 @@ final class OverlapChecker {
         findings.addCount("equivocations_shown", 1);
         Bytes32 operator = first.committee.operators().get(member);
         long evidenceTimeMs = context.evidence().getEvidenceTimeMs(operator, first.spend.id(), second.spend.id());
-        if (evidenceTimeMs == EvidenceIndex.NEVER) {
-            evidenceTimeMs = context.evidence().getConvictionTimeMs(operator);
-        } else {
-            findings.addCount("equivocations_with_own_evidence", 1);
+        if (evidenceTimeMs == EvidenceIndex.NEVER && context.evidence().isFeedFull(operator)) {
+            return;
         }
         if (evidenceTimeMs == EvidenceIndex.NEVER) {
             findings.addViolation(
                     Check.EVIDENCE_MISSING,
-                    "no evidence names operator %s, which signed %s and %s",
+                    "no evidence shows that operator %s signed %s and %s",
                     operator,
                     first.spend.id(),
                     second.spend.id());
