@@ -20,9 +20,9 @@ import org.signonce.protocol.crypto.NetworkId;
  */
 public final class VoteTree {
     public static final int MAX_DEPTH = 16;
-    private static final int BRANCH_TAG = 0;
-    private static final int PRUNED_TAG = 1;
-    private static final int LEAF_TAG = 2;
+    static final int BRANCH_TAG = 0;
+    static final int PRUNED_TAG = 1;
+    static final int LEAF_TAG = 2;
 
     /** A subtree that holds the leaves {@code [firstLeaf, endLeaf)}. Only a branch has children. */
     private record Node(
