@@ -4,7 +4,9 @@ package org.signonce.gateway.payment;
  * A limit on concurrent payments that keeps their latency near a target, wherever the bottleneck is.
  *
  * <p>The signal is the lowest latency of each window: it rises only when every payment waits in a queue, and not when a
- * burst arrives or one shard is slow. See journal/gateway-overload.md.
+ * burst arrives or one shard is slow. That takes several windows, in which a sudden overload would build a long queue.
+ * So while the latest payment was slow, the limit is also capped at what the recent throughput completes in twice the
+ * target. See journal/gateway-overload.md.
  */
 final class AdaptiveLimit {
     private static final long WINDOW_MILLIS = 100;
@@ -16,24 +18,32 @@ final class AdaptiveLimit {
 
     private static final double MAX_GROWTH_WHILE_LIMITING = 1.2;
     private static final double MAX_DECREASE = 0.5;
+    private static final double THROUGHPUT_DECAY = 0.9;
 
     private final int maxLimit;
-    private final long targetLatencyMillis;
+    private final long minTargetMillis;
     private double limit;
-    private long windowEndMillis = Long.MIN_VALUE;
-    private long minLatencyMillis = Long.MAX_VALUE;
-    private long minTimeoutMillis = Long.MAX_VALUE;
-    private boolean isLimiting;
+    private double peakSamplesPerWindow;
     private int slowWindowCount;
+    private boolean isLatestSampleSlow;
+    private long windowEndMillis = Long.MIN_VALUE;
+    private int sampleCount;
+    private long minLatencyMillis;
+    private long targetMillis;
+    private boolean isLimiting;
 
-    AdaptiveLimit(int maxLimit, long targetLatencyMillis) {
+    AdaptiveLimit(int maxLimit, long minTargetMillis) {
         this.maxLimit = maxLimit;
-        this.targetLatencyMillis = targetLatencyMillis;
+        this.minTargetMillis = minTargetMillis;
         this.limit = maxLimit;
     }
 
     int getLimit() {
-        return (int) limit;
+        if (!isLatestSampleSlow) {
+            return (int) limit;
+        }
+        double queueLimit = Math.max(peakSamplesPerWindow, sampleCount) * 2 * targetMillis / WINDOW_MILLIS;
+        return (int) Math.min(limit, Math.max(MIN_LIMIT, queueLimit));
     }
 
     /** Returns whether the last window with a sample was above the target. */
@@ -49,27 +59,31 @@ final class AdaptiveLimit {
     /** Records the latency of a payment that was accepted or ran out of time. */
     void recordLatency(long nowMillis, long latencyMillis, long timeoutMillis, int inFlightCount) {
         if (nowMillis >= windowEndMillis) {
-            if (minLatencyMillis != Long.MAX_VALUE) {
+            if (sampleCount > 0) {
                 adjustLimit(inFlightCount);
             }
+            peakSamplesPerWindow = Math.max(sampleCount, peakSamplesPerWindow * THROUGHPUT_DECAY);
             windowEndMillis = nowMillis + WINDOW_MILLIS;
+            sampleCount = 0;
             minLatencyMillis = Long.MAX_VALUE;
-            minTimeoutMillis = Long.MAX_VALUE;
+            targetMillis = Long.MAX_VALUE;
             isLimiting = false;
         }
+        sampleCount++;
         minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
-        minTimeoutMillis = Math.min(minTimeoutMillis, timeoutMillis);
+        targetMillis = Math.min(targetMillis, Math.max(minTargetMillis, timeoutMillis / TIMEOUT_DIVISOR));
+        isLatestSampleSlow = latencyMillis > targetMillis;
     }
 
     private void adjustLimit(int inFlightCount) {
-        double targetMillis = Math.max(targetLatencyMillis, minTimeoutMillis / TIMEOUT_DIVISOR);
         // The square root damps the feedback, which arrives about one window late.
-        double factor = Math.sqrt(targetMillis / Math.max(1, minLatencyMillis));
+        double factor = Math.sqrt((double) targetMillis / Math.max(1, minLatencyMillis));
         if (factor >= 1) {
             slowWindowCount = 0;
             limit *= isLimiting ? Math.min(factor, MAX_GROWTH_WHILE_LIMITING) : 2;
-        } else if (++slowWindowCount > TOLERATED_SLOW_WINDOWS || isLimiting) {
-            limit = (isLimiting ? limit : Math.min(limit, inFlightCount)) * Math.max(factor, MAX_DECREASE);
+        } else if (++slowWindowCount > TOLERATED_SLOW_WINDOWS) {
+            // Fair sharing leaves a part of the limit unused, so only a limit far above the load is cut to it.
+            limit = Math.min(limit, 1.5 * inFlightCount) * Math.max(factor, MAX_DECREASE);
         }
         limit = Math.clamp(limit, Math.min(MIN_LIMIT, maxLimit), maxLimit);
     }

@@ -15,7 +15,7 @@ import org.signonce.protocol.codec.Encodable;
  * @param delayMillis how long to wait before the next attempt
  */
 record CompletionBatch(long delayMillis, List<ReversedSpend> spends) implements Encodable {
-    static final int MAX_SPENDS = 128;
+    static final int MAX_SPENDS = 32;
     static final Codec<CompletionBatch> CODEC = Codec.of(CompletionBatch::readFrom);
 
     private static final int VERSION = 1;

@@ -17,7 +17,6 @@ import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 
 /**
@@ -25,10 +24,6 @@ import org.signonce.runtime.Environment;
  * before the fallback time. The work is in a replicated outbox, and yields to payments.
  */
 public final class SpendCompleter implements Outbox.Processor {
-    private static final int MAX_BYTES_IN_FLIGHT = 256 << 10;
-    /** An attempt that waits for a silent operator uses no capacity, so it leaves the window after this time. */
-    private static final Duration MAX_WINDOW_TIME = Duration.ofMillis(250);
-
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final long FIRST_CONTESTED_DELAY_MILLIS = 500;
     private static final long MAX_CONTESTED_DELAY_MILLIS = 300_000;
@@ -92,29 +87,32 @@ public final class SpendCompleter implements Outbox.Processor {
                         .flatMap(group -> group.stream().gather(Gatherers.windowFixed(CompletionBatch.MAX_SPENDS)))
                         .map(chunk -> new CompletionBatch(0, chunk))
                         .toList(),
-                true,
                 callback);
     }
 
-    /** Appends the batches one after another, and skips the empty ones. */
-    private void appendBatches(List<CompletionBatch> batches, boolean isDurable, Consumer<Boolean> callback) {
-        if (batches.isEmpty() || !isDurable) {
-            callback.accept(isDurable);
-            return;
+    /** Appends the batches that are not empty. {@code callback} learns whether all of them became durable. */
+    private void appendBatches(List<CompletionBatch> batches, Consumer<Boolean> callback) {
+        List<CompletionBatch> appended =
+                batches.stream().filter(batch -> !batch.spends().isEmpty()).toList();
+        if (appended.isEmpty()) {
+            callback.accept(true);
         }
-        CompletionBatch batch = batches.getFirst();
-        Consumer<Boolean> appendRest = result -> appendBatches(batches.subList(1, batches.size()), result, callback);
-        if (batch.spends().isEmpty()) {
-            appendRest.accept(true);
-        } else {
-            outbox.append(batch.spends().getFirst().signedSpend().spend().committeeId(), 0, batch.encode(), appendRest);
+        List<Boolean> results = new ArrayList<>();
+        for (CompletionBatch batch : appended) {
+            int committeeId = batch.spends().getFirst().signedSpend().spend().committeeId();
+            outbox.append(committeeId, 0, batch.encode(), isDurable -> {
+                results.add(isDurable);
+                if (results.size() == appended.size()) {
+                    callback.accept(!results.contains(false));
+                }
+            });
         }
     }
 
     /** The entries of one committee, whose outage must not hold up the others. */
     private final class CommitteeQueue {
         private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-        private long bytesInFlight;
+        private final CompletionWindow window = new CompletionWindow(environment, this::startTasks);
         private boolean isPaused;
 
         void addTask(Task task) {
@@ -123,7 +121,7 @@ public final class SpendCompleter implements Outbox.Processor {
         }
 
         private void startTasks() {
-            while (!isPaused && !tasks.isEmpty() && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
+            while (!isPaused && !tasks.isEmpty() && window.hasRoom()) {
                 if (!certificates.isWritable()) {
                     pause();
                     return;
@@ -136,16 +134,17 @@ public final class SpendCompleter implements Outbox.Processor {
         }
 
         private void startTask(Task task) {
-            WindowSlot slot = new WindowSlot(task.entry.getPayloadBytes());
+            CompletionWindow.Slot slot = window.acquireSlot(task.entry.getPayloadBytes());
             outbox.readPayload(task.entry, payload -> {
                 CompletionBatch batch = CompletionBatch.CODEC.decode(networkId, payload);
                 if (batch.delayMillis() > 0 && !task.isDue) {
-                    slot.release();
+                    slot.release(false);
                     retryLater(task.entry, Duration.ofMillis(batch.delayMillis()));
                     return;
                 }
                 new CompletionAttempt(receiver, ledger, certificates, result -> {
-                            slot.release();
+                            slot.release(
+                                    result.unanswered().size() < batch.spends().size());
                             handleResult(task.entry, batch, result);
                         })
                         .start(batch.spends());
@@ -162,7 +161,7 @@ public final class SpendCompleter implements Outbox.Processor {
                     Math.clamp(2 * batch.delayMillis(), FIRST_CONTESTED_DELAY_MILLIS, MAX_CONTESTED_DELAY_MILLIS);
             List<CompletionBatch> successors = List.of(
                     new CompletionBatch(0, result.unanswered()), new CompletionBatch(delayMillis, result.contested()));
-            appendBatches(successors, true, isDurable -> {
+            appendBatches(successors, isDurable -> {
                 if (isDurable) {
                     outbox.release(entry);
                 } else {
@@ -181,24 +180,6 @@ public final class SpendCompleter implements Outbox.Processor {
                 isPaused = false;
                 startTasks();
             });
-        }
-
-        /** One entry's share of {@link #MAX_BYTES_IN_FLIGHT}. */
-        private final class WindowSlot {
-            private final Cancellable timer = environment.schedule(MAX_WINDOW_TIME, this::release);
-            private int bytes;
-
-            WindowSlot(int bytes) {
-                this.bytes = bytes;
-                bytesInFlight += bytes;
-            }
-
-            void release() {
-                timer.cancel();
-                bytesInFlight -= bytes;
-                bytes = 0;
-                environment.execute(CommitteeQueue.this::startTasks);
-            }
         }
     }
 }

@@ -1,0 +1,60 @@
+package org.signonce.gateway.settlement;
+
+import java.time.Duration;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+
+/**
+ * Limits the completions in flight to what the guarantors answer quickly, so that they build no queue in front of
+ * payments. The window grows by a quarter per fast round trip and halves per slow one.
+ */
+final class CompletionWindow {
+    private static final int MIN_BYTES = 8 << 10;
+    private static final int MAX_BYTES = 512 << 10;
+    private static final long MAX_FAST_MILLIS = 75;
+    /** An attempt that waits for a silent operator uses no capacity, so it leaves the window after this time. */
+    private static final Duration MAX_SLOT_TIME = Duration.ofMillis(250);
+
+    private final Environment environment;
+    private final Runnable onSlotReleased;
+    private long limitBytes = MIN_BYTES;
+    private long bytesInFlight;
+
+    CompletionWindow(Environment environment, Runnable onSlotReleased) {
+        this.environment = environment;
+        this.onSlotReleased = onSlotReleased;
+    }
+
+    boolean hasRoom() {
+        return bytesInFlight < limitBytes;
+    }
+
+    Slot acquireSlot(int bytes) {
+        bytesInFlight += bytes;
+        return new Slot(bytes);
+    }
+
+    /** The share of one outbox entry. */
+    final class Slot {
+        private final long startMillis = environment.getMonotonicMillis();
+        private final Cancellable timer = environment.schedule(MAX_SLOT_TIME, () -> release(false));
+        private int bytes;
+
+        private Slot(int bytes) {
+            this.bytes = bytes;
+        }
+
+        /** Only an attempt that got votes, as {@code hasProgress} says, shows that there is spare capacity. */
+        void release(boolean hasProgress) {
+            if (environment.getMonotonicMillis() - startMillis > MAX_FAST_MILLIS) {
+                limitBytes = Math.max(MIN_BYTES, limitBytes - bytes / 2);
+            } else if (hasProgress && 2 * bytesInFlight >= limitBytes) {
+                limitBytes = Math.min(MAX_BYTES, limitBytes + bytes / 4);
+            }
+            timer.cancel();
+            bytesInFlight -= bytes;
+            bytes = 0;
+            environment.execute(onSlotReleased);
+        }
+    }
+}
