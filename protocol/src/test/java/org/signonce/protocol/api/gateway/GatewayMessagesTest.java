@@ -1,0 +1,106 @@
+package org.signonce.protocol.api.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+
+/** Pins the bytes of the gateway's messages to those in docs/protocol/gateway.md. */
+class GatewayMessagesTest {
+    private final TestNetwork network = new TestNetwork(1);
+    private final PublicKey merchant =
+            PublicKey.fromHex("d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a");
+    private final TokenAuthority tokens = new TokenAuthority(new byte[TokenAuthority.SECRET_BYTES]);
+    private final GatewayCredential credential = tokens.issueTerminalCredential(merchant, 7);
+    private final SigningKey owner = network.createKey();
+    private final Payment payment = network.createPayment(owner, network.createLock(owner, 1000), 0, 280);
+
+    @Test
+    void tokenMatchesTheDocumentedVector() {
+        assertThat(credential.token()).hasToString("3a5aaf0394714935da8404a0b87948bf86c4263bf23ff29bb1b9e2efe482fb4d");
+    }
+
+    @Test
+    void tokenBindsTheSecretTheMerchantAndTheTerminal() {
+        Hash token = credential.token();
+
+        assertThat(tokens.verify(credential)).isTrue();
+        assertThat(tokens.verify(new GatewayCredential(merchant, 8, token))).isFalse();
+        assertThat(tokens.verify(new GatewayCredential(owner.getPublicKey(), 7, token)))
+                .isFalse();
+        assertThat(new TokenAuthority(TokenAuthority.generateSecret(network.random)).verify(credential))
+                .isFalse();
+    }
+
+    @Test
+    void apiKeyRoundTripsAndToStringHidesTheToken() {
+        for (GatewayCredential issued : List.of(credential, tokens.issueMerchantCredential(merchant))) {
+            assertThat(GatewayCredential.parseApiKey(issued.toApiKey())).isEqualTo(issued);
+            assertThat(issued.toString()).doesNotContain(issued.token().toString());
+        }
+        assertThatThrownBy(() -> GatewayCredential.parseApiKey("so1_x")).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void requestsRoundTrip() {
+        assertRoundTrip(
+                GatewayMethods.SUBMIT_PAYMENTS.requestCodec(),
+                List.of(
+                        new PaymentRequest(credential, payment, 280, 300, 1, true),
+                        PaymentRequest.ofWallet(payment, 1)));
+        assertRoundTrip(
+                GatewayMethods.REVERSE_PAYMENTS.requestCodec(),
+                List.of(
+                        new ReversalRequest(credential, payment),
+                        new ReversalRequest(credential, payment.signedSpend(), List.of())));
+        assertRoundTrip(
+                GatewayMethods.REFUND_PAYMENTS.requestCodec(),
+                List.of(new RefundRequest(tokens.issueMerchantCredential(merchant), payment.spend(), -1, 5)));
+        assertRoundTrip(
+                GatewayMethods.GET_PAYMENT_STATUS.requestCodec(),
+                List.of(new StatusRequest(credential, payment.spend())));
+    }
+
+    @Test
+    void outcomesHaveTheDocumentedBytes() {
+        assertBytes(
+                GatewayMethods.SUBMIT_PAYMENTS.responseCodec(),
+                List.of(
+                        PaymentOutcome.ACCEPTED,
+                        PaymentOutcome.ofRefusal(RefusalCode.CONFLICT),
+                        PaymentOutcome.TIMED_OUT,
+                        PaymentOutcome.PENDING,
+                        PaymentOutcome.IN_PROGRESS),
+                "05 00 00 01 07 02 03 04");
+        assertBytes(
+                GatewayMethods.GET_PAYMENT_STATUS.responseCodec(),
+                List.of(
+                        SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED),
+                        SettlementOutcome.ofState(SettlementOutcome.State.UNKNOWN),
+                        SettlementOutcome.ofState(SettlementOutcome.State.RECEIVED),
+                        new SettlementOutcome(SettlementOutcome.State.CONFIRMED, null, 100),
+                        SettlementOutcome.ofState(SettlementOutcome.State.CLAIMED),
+                        SettlementOutcome.ofState(SettlementOutcome.State.VOIDED),
+                        SettlementOutcome.ofState(SettlementOutcome.State.REFUND_DUE),
+                        SettlementOutcome.ofState(SettlementOutcome.State.REFUNDED)),
+                "08 00 13 01 00 02 00 03 64 04 00 05 00 06 00 07 00");
+    }
+
+    private <T> void assertBytes(Codec<T> codec, T value, String expectedHex) {
+        assertThat(HexFormat.ofDelimiter(" ").formatHex(codec.encode(value))).isEqualTo(expectedHex);
+        assertRoundTrip(codec, value);
+    }
+
+    private <T> void assertRoundTrip(Codec<T> codec, T value) {
+        assertThat(codec.decode(network.networkId, codec.encode(value))).isEqualTo(value);
+    }
+}
