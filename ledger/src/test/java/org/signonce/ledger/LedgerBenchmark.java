@@ -1,0 +1,344 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.VoteTree;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.Storage;
+import org.signonce.runtime.tls.CertificateAuthority;
+
+/**
+ * Times one mirrored partition on real disks and TLS, without guarantors or gateways: funding, settlement, restart,
+ * repair and a mass expiry. It is a program, not a test; journal/ledger-storage.md has the command.
+ *
+ * <p>Arguments: a new directory, the lock count, certificates per second, seconds, and the percentage of the traffic
+ * that comes from one wallet.
+ */
+public final class LedgerBenchmark {
+    private static final long INTERVAL_MILLIS = 5000;
+    private static final long LOCK_AMOUNT = 1L << 32;
+    private static final int OWNER_COUNT = 1 << 15;
+    private static final int MAX_ACTIVE_LOCKS = 1 << 20;
+    private static final int BUNDLE_SIZE = 256;
+
+    private final TestNetwork keys = new TestNetwork(1);
+    private final CertificateAuthority authority = CertificateAuthority.generate("ledger");
+    private final List<SigningKey> owners =
+            Stream.generate(keys::createKey).limit(OWNER_COUNT).toList();
+    private final List<Hash> activeLockIds = new ArrayList<>();
+    private final Path root;
+    private final NetworkDirectory directory;
+    private final ProductionEnvironment clientEnvironment;
+    private final LedgerClient client;
+
+    private LedgerBenchmark(Path root) throws IOException {
+        this.root = Files.createDirectory(root);
+        owners.parallelStream().forEach(SigningKey::getPublicKey);
+        NetworkParameters parameters = new NetworkParameters(
+                keys.networkId,
+                keys.ledgerKey.getPublicKey(),
+                keys.issuerKey.getPublicKey(),
+                System.currentTimeMillis(),
+                INTERVAL_MILLIS,
+                1,
+                60_000,
+                600_000);
+        directory = new NetworkDirectory(
+                parameters,
+                List.of(new NetworkDirectory.Organization("ledger", authority.getCertificatePem())),
+                List.of(),
+                List.of(keys.committee),
+                List.of(new NetworkDirectory.LedgerPartition(findFreeEndpoint(), findFreeEndpoint())),
+                List.of(),
+                List.of());
+        clientEnvironment = ProductionEnvironment.builder("client", directory).build();
+        client = new LedgerClient(clientEnvironment, directory, Duration.ofMinutes(10));
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        new LedgerBenchmark(Path.of(arguments[0]))
+                .run(
+                        Integer.parseInt(arguments[1]),
+                        Integer.parseInt(arguments[2]),
+                        Integer.parseInt(arguments[3]),
+                        Integer.parseInt(arguments[4]));
+    }
+
+    private void run(int lockCount, int rate, int seconds, int hotPercent) throws InterruptedException {
+        NetworkDirectory.LedgerPartition endpoints =
+                directory.ledgerPartitions().getFirst();
+        startNode(
+                "mirror",
+                endpoints.mirror(),
+                (storage, onDurable) -> LedgerNode.initialize(storage, directory, endpoints.mirror(), onDurable));
+        ProductionEnvironment primary = startNode(
+                "primary",
+                endpoints.primary(),
+                (storage, onDurable) -> LedgerNode.initialize(storage, directory, endpoints.primary(), onDurable));
+        Phase phase = new Phase();
+        fundLocks(lockCount, Long.MAX_VALUE);
+        phase.report("funding", lockCount);
+        long[] offsets = new long[activeLockIds.size()];
+        for (int roundSeconds : List.of(10, seconds / 2, seconds / 2)) {
+            settle(rate, roundSeconds, hotPercent, offsets);
+        }
+        primary.close();
+        phase = new Phase();
+        primary = startNode("primary", endpoints.primary(), (_, onDurable) -> onDurable.run());
+        getSealedHeight();
+        phase.report("restart", 1);
+        expireLocks(Math.min(lockCount, MAX_ACTIVE_LOCKS));
+        primary.close();
+        phase = new Phase();
+        startNode("primary-replacement", endpoints.primary(), LedgerNode::initializeReplacement);
+        getSealedHeight();
+        phase.report("repair of an empty primary", 1);
+    }
+
+    private ProductionEnvironment startNode(String name, Endpoint endpoint, BiConsumer<Storage, Runnable> initializer) {
+        ProductionEnvironment environment = ProductionEnvironment.builder(name, directory)
+                .setIdentity(authority.issue(name))
+                .createDataDirectory(root.resolve(name))
+                .exitOnHalt()
+                .build();
+        environment.await(callback -> initializer.accept(environment.getStorage(), () -> callback.accept(true)));
+        environment.runOnLoop(
+                new LedgerNode(environment, LedgerConfig.createDefault(), directory, keys.ledgerKey, endpoint)::start);
+        environment.listen(endpoint.host(), endpoint.port());
+        return environment;
+    }
+
+    /** The first locks belong to real keys and are spent later; the others have random owners. */
+    private void fundLocks(int lockCount, long fallbackTimeMillis) {
+        activeLockIds.clear();
+        submit(List.of(
+                sign(new Operation.Issue(keys.issuerKey.getPublicKey(), lockCount * LOCK_AMOUNT), keys.issuerKey)));
+        SplittableRandom random = new SplittableRandom(1);
+        long height = 0;
+        List<SignedOperation> operations = new ArrayList<>();
+        for (int first = 0; first < lockCount; first += Operation.FundLocks.MAX_LOCKS) {
+            List<LockOrder> orders = IntStream.range(first, Math.min(lockCount, first + Operation.FundLocks.MAX_LOCKS))
+                    .mapToObj(index -> index < MAX_ACTIVE_LOCKS
+                            ? getOwner(index).getPublicKey()
+                            : new PublicKey(Hash.createRandom(random)))
+                    .map(owner -> new LockOrder(new LockTerms(owner, 0, fallbackTimeMillis), LOCK_AMOUNT))
+                    .toList();
+            operations.add(sign(new Operation.FundLocks(orders), keys.issuerKey));
+            if (first < MAX_ACTIVE_LOCKS) {
+                operations
+                        .getLast()
+                        .getFundedLocks(keys.networkId)
+                        .forEach(lock -> activeLockIds.add(lock.computeId(keys.networkId)));
+            }
+            if (operations.size() == 64 || first + orders.size() == lockCount) {
+                height = submit(operations);
+                operations.clear();
+            }
+        }
+        awaitSealed(height);
+    }
+
+    private void settle(int rate, int seconds, int hotPercent, long[] offsets) throws InterruptedException {
+        long[] latencyNanos = new long[(int) ((long) rate * seconds / BUNDLE_SIZE)];
+        CountDownLatch receipts = new CountDownLatch(latencyNanos.length);
+        Phase phase = new Phase();
+        long startNanos = System.nanoTime();
+        try (ExecutorService signers = Executors.newFixedThreadPool(4)) {
+            for (int bundle = 0; bundle < latencyNanos.length; bundle++) {
+                LockSupport.parkNanos(startNanos + bundle * (1_000_000_000L * BUNDLE_SIZE / rate) - System.nanoTime());
+                int bundleIndex = bundle;
+                int[] lockIndexes = keys.random
+                        .ints(BUNDLE_SIZE, 0, offsets.length)
+                        .map(index -> index % 100 < hotPercent ? 0 : index)
+                        .toArray();
+                long[] inputOffsets = IntStream.of(lockIndexes)
+                        .mapToLong(index -> 280 * offsets[index]++)
+                        .toArray();
+                signers.execute(() -> {
+                    byte[] encoded = createBundle(lockIndexes, inputOffsets).encode();
+                    long sentNanos = System.nanoTime();
+                    clientEnvironment.execute(() -> client.submitBundle(0, encoded, result -> {
+                        assertThat(result.getOrThrow().decisions())
+                                .allMatch(decision -> decision.outcome() == Outcome.SETTLED);
+                        latencyNanos[bundleIndex] = System.nanoTime() - sentNanos;
+                        receipts.countDown();
+                    }));
+                });
+            }
+        }
+        receipts.await();
+        phase.report("settlement", (long) latencyNanos.length * BUNDLE_SIZE);
+        Arrays.sort(latencyNanos);
+        System.out.printf(
+                "  receipt_ms p50=%.1f p99=%.1f max=%.1f%n",
+                latencyNanos[latencyNanos.length / 2] / 1e6,
+                latencyNanos[latencyNanos.length * 99 / 100] / 1e6,
+                latencyNanos[latencyNanos.length - 1] / 1e6);
+    }
+
+    private CertificateBundle createBundle(int[] lockIndexes, long[] offsets) {
+        List<SignedSpend> spends = new ArrayList<>();
+        for (int index = 0; index < lockIndexes.length; index++) {
+            SigningKey owner = getOwner(lockIndexes[index]);
+            Input input = new Input(activeLockIds.get(lockIndexes[index]), offsets[index], 280);
+            Payee merchant =
+                    new Payee.Account(getOwner(lockIndexes[index] % 14_000).getPublicKey());
+            spends.add(
+                    new Spend(keys.networkId, owner.getPublicKey(), 0, List.of(input), merchant, new PaymentId(1, 0, 0))
+                            .sign(owner));
+        }
+        VoteTree tree = VoteTree.build(
+                keys.networkId, spends.stream().map(SignedSpend::id).toList());
+        List<SignedRoot> roots = keys.operatorKeys.stream()
+                .limit(3)
+                .map(key -> SignedRoot.sign(tree, key))
+                .toList();
+        return new CertificateBundle(IntStream.range(0, spends.size())
+                .mapToObj(index -> new Certificate(
+                        spends.get(index),
+                        roots.stream().map(signed -> signed.getVote(index)).toList()))
+                .toList());
+    }
+
+    private void expireLocks(int lockCount) {
+        long fallbackHeight = getSealedHeight() + 5 + lockCount / 100_000;
+        fundLocks(lockCount, directory.parameters().getBatchTimeMillis(fallbackHeight));
+        List<SignedOperation> reclaims = IntStream.range(0, lockCount)
+                .parallel()
+                .mapToObj(index -> sign(new Operation.Reclaim(0, activeLockIds.get(index)), getOwner(index)))
+                .toList();
+        Phase phase = new Phase();
+        long height = submit(reclaims);
+        phase.report("queueing reclaims", lockCount);
+        awaitSealed(height - 1);
+        phase = new Phase();
+        awaitSealed(height);
+        phase.report("mass expiry, with one batch interval", lockCount);
+    }
+
+    private SigningKey getOwner(int lockIndex) {
+        return owners.get(lockIndex % OWNER_COUNT);
+    }
+
+    private SignedOperation sign(Operation operation, SigningKey key) {
+        return SignedOperation.sign(keys.networkId, operation, System.nanoTime(), key);
+    }
+
+    /** Returns the height of the last decision. */
+    private long submit(List<SignedOperation> operations) {
+        List<Decision> decisions = this.<List<Decision>>call(callback -> client.submitOperations(operations, callback));
+        assertThat(decisions).allMatch(decision -> decision.outcome() == Outcome.APPLIED);
+        return decisions.getLast().height();
+    }
+
+    private long getSealedHeight() {
+        return awaitSealed(0);
+    }
+
+    private long awaitSealed(long height) {
+        return this.<PartitionStatus>call(callback -> client.awaitSealed(0, height, callback))
+                .getSealedHeight();
+    }
+
+    private <R> R call(Consumer<Consumer<CallResult<R>>> call) {
+        return clientEnvironment.await(call).getOrThrow();
+    }
+
+    private static Endpoint findFreeEndpoint() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new Endpoint("ledger", "127.0.0.1", socket.getLocalPort());
+        }
+    }
+
+    /** Measures from its creation to {@link #report}: wall time, CPU by thread group, growth of the files, live heap. */
+    private final class Phase {
+        private final long startNanos = System.nanoTime();
+        private final Map<String, Long> initialCpuNanos = sampleCpuNanos();
+        private final Map<String, Long> initialFileBytes = sampleFileBytes();
+
+        void report(String name, long itemCount) {
+            System.out.printf(
+                    "%s: %d in %.1f s%n  cpu_us each:", name, itemCount, (System.nanoTime() - startNanos) / 1e9);
+            sampleCpuNanos()
+                    .forEach((group, nanos) -> System.out.printf(
+                            " %s=%.2f", group, (nanos - initialCpuNanos.getOrDefault(group, 0L)) / 1e3 / itemCount));
+            System.out.printf("%n  disk_bytes each:");
+            sampleFileBytes()
+                    .forEach((group, bytes) -> System.out.printf(
+                            " %s=%d", group, (bytes - initialFileBytes.getOrDefault(group, 0L)) / itemCount));
+            System.gc();
+            System.out.printf(
+                    "%n  live_heap_mb=%d%n",
+                    ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+        }
+
+        private static Map<String, Long> sampleCpuNanos() {
+            return Thread.getAllStackTraces().keySet().stream()
+                    .filter(thread -> thread.getName().matches("(primary|mirror).*"))
+                    .collect(Collectors.toMap(
+                            thread -> thread.getName().replaceAll("[-0-9]+$", ""),
+                            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()),
+                            Long::sum,
+                            TreeMap::new));
+        }
+
+        private Map<String, Long> sampleFileBytes() {
+            try (Stream<Path> files = Files.list(root.resolve("primary"))) {
+                return files.collect(Collectors.toMap(
+                        file -> file.getFileName().toString().replaceAll("[-.][0-9].*", ""),
+                        file -> file.toFile().length(),
+                        Long::sum,
+                        TreeMap::new));
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+    }
+}
