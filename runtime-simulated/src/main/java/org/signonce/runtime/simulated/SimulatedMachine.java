@@ -8,13 +8,15 @@ import org.signonce.runtime.rpc.Endpoint;
 
 /** A host with an address, a disk and a wall clock. It runs at most one process, whose environment is from boot. */
 public final class SimulatedMachine {
+    public static final DelayRange DEFAULT_DISK_LATENCY = DelayRange.ofMicros(100, 2000);
+
     private final Simulation simulation;
     private final Endpoint endpoint;
     private final @Nullable String organization;
     private SimulatedDisk disk = new SimulatedDisk();
     private @Nullable SimulatedEnvironment environment;
     private @Nullable String haltReason;
-    private DelayRange diskLatency = DelayRange.ofMicros(100, 2000);
+    private DelayRange diskLatency = DEFAULT_DISK_LATENCY;
     private DelayRange offloadLatency = DelayRange.ofMicros(10, 1000);
     private long segmentBytes = 4 << 10;
     private long wallOffsetMillis;
