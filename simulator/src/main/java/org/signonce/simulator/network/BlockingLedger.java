@@ -1,0 +1,89 @@
+package org.signonce.simulator.network;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallResult;
+
+/** The issuer's and auditor's access to the ledger. Each method runs the simulation until the ledger answers. */
+public final class BlockingLedger {
+    private final Testbed testbed;
+    private final LedgerClient ledger;
+    private long issuedAmount;
+
+    public BlockingLedger(Testbed testbed) {
+        this.testbed = testbed;
+        this.ledger = new LedgerClient(
+                testbed.simulation.addClientMachine("auditor").boot(), testbed.directory, Duration.ofMinutes(1));
+    }
+
+    public void issueFunds(PublicKey account, long amount) {
+        submitOperation(new Operation.Issue(account, amount), testbed.issuerKey);
+        issuedAmount += amount;
+    }
+
+    public long getIssuedAmount() {
+        return issuedAmount;
+    }
+
+    public void submitOperation(Operation operation, SigningKey signer) {
+        submitOperation(ledger.signOperation(operation, signer));
+    }
+
+    public Decision submitOperation(SignedOperation operation) {
+        Decision decision = awaitResult(callback -> ledger.submitOperation(operation, callback));
+        testbed.require(
+                !decision.outcome().isRefusal(), () -> "the ledger refused %s: %s".formatted(operation, decision));
+        return decision;
+    }
+
+    /** Waits until every partition has confirmed {@code height}. */
+    public void awaitConfirmed(long height) {
+        for (int index = 0; index < testbed.scenario.ledgerPartitionCount(); index++) {
+            int partition = index;
+            this.<PartitionStatus>awaitResult(callback -> ledger.awaitConfirmed(partition, height, callback));
+        }
+    }
+
+    public SealedBatch getBatch(int partition, long height) {
+        return awaitResult(callback -> ledger.getBatch(partition, height, callback));
+    }
+
+    public AccountStatus getAccount(PublicKey account) {
+        return awaitResult(callback -> ledger.getAccount(account, callback));
+    }
+
+    public SpendStatus getSpendStatus(Spend spend) {
+        return awaitResult(callback -> ledger.getSpendStatus(spend, callback));
+    }
+
+    /** Returns the live locks of {@code owner} in all committees. */
+    public List<LockStatus> listLocks(PublicKey owner) {
+        List<LockStatus> locks = new ArrayList<>();
+        for (Committee committee : testbed.directory.committees()) {
+            locks.addAll(
+                    this.<List<LockStatus>>awaitResult(callback -> ledger.getLocks(committee.id(), owner, callback)));
+        }
+        return locks;
+    }
+
+    private <T> T awaitResult(Consumer<Consumer<CallResult<T>>> call) {
+        CallResult<T> result = testbed.simulation.await(call);
+        testbed.require(result instanceof CallResult.Success, () -> "liveness: the ledger answered " + result);
+        return result.getOrThrow();
+    }
+}

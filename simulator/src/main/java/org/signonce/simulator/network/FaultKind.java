@@ -1,0 +1,21 @@
+package org.signonce.simulator.network;
+
+/** The faults that a run may inject. */
+public enum FaultKind {
+    KILL,
+    POWER_LOSS,
+    POWER_LOSS_DURING_IO,
+    GROUP_POWER_LOSS,
+    PAUSE,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    UNRELIABLE_NETWORK,
+    SLOW_DISK,
+    FULL_DISK,
+    FAILED_FSYNC,
+    EMPTY_DISK,
+    OLD_DISK,
+    CLOCK_STEP,
+    LEDGER_STALL,
+    RECONFIGURATION
+}

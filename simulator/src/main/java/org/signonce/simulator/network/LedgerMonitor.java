@@ -1,0 +1,130 @@
+package org.signonce.simulator.network;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.signonce.protocol.BatchHeader;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.runtime.simulated.Message;
+
+/** Checks every receipt and header that leaves the ledger: decisions are final, and no range is paid twice. */
+final class LedgerMonitor {
+    private static final Set<Outcome> SPENDING_OUTCOMES =
+            Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
+
+    record DecidedSpend(Spend spend, Decision decision) {}
+
+    private final Testbed testbed;
+    private final VoteMonitor votes;
+    private final Map<Hash, DecidedSpend> decidedSpends = new LinkedHashMap<>();
+    private final Map<Hash, Decision> operationDecisions = new HashMap<>();
+    private final List<Spend> paidSpends = new ArrayList<>();
+    private final Map<Long, BatchHeader> headers = new HashMap<>();
+    private long sealedHeight;
+
+    LedgerMonitor(Testbed testbed, VoteMonitor votes) {
+        this.testbed = testbed;
+        this.votes = votes;
+        testbed.simulation.getNetwork().addObserver(this::observeMessage);
+    }
+
+    Collection<DecidedSpend> getDecidedSpends() {
+        return decidedSpends.values();
+    }
+
+    /** Returns the highest height of any header seen so far. */
+    long getSealedHeight() {
+        return sealedHeight;
+    }
+
+    private void observeMessage(Message message) {
+        message.findResponse(LedgerMethods.SUBMIT_CERTIFICATES)
+                .ifPresent(receipt ->
+                        checkCertificates(message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES), receipt));
+        message.findResponse(LedgerMethods.SUBMIT_OPERATIONS)
+                .ifPresent(receipt -> checkOperations(message.decodeRequest(LedgerMethods.SUBMIT_OPERATIONS), receipt));
+        message.findResponse(LedgerMethods.GET_STATUS)
+                .ifPresent(status -> checkHeader(status.sealedHeader().header()));
+        message.findResponse(LedgerMethods.GET_BATCH)
+                .ifPresent(batch -> checkHeader(batch.header().header()));
+    }
+
+    private void checkHeader(BatchHeader header) {
+        BatchHeader earlier = headers.putIfAbsent(header.height(), header);
+        testbed.require(
+                earlier == null || earlier.equals(header),
+                () -> "the ledger signed %s and %s".formatted(earlier, header));
+        sealedHeight = Math.max(sealedHeight, header.height());
+        double elapsedIntervals = (double) testbed.simulation.getNowNanos() / 1e6 / Scenario.BATCH_INTERVAL_MILLIS;
+        testbed.require(
+                (double) header.height() <= elapsedIntervals * 1.05 + 1,
+                () -> "ledger time jumped to height " + header.height());
+    }
+
+    private void checkOperations(byte[] submission, Receipt receipt) {
+        List<SignedOperation> operations = SignedOperation.LIST_CODEC.decode(testbed.networkId, submission);
+        for (int index = 0; index < operations.size(); index++) {
+            Decision decision = receipt.decisions().get(index);
+            if (!decision.outcome().isRefusal()) {
+                SignedOperation operation = operations.get(index);
+                Decision earlier = operationDecisions.putIfAbsent(operation.id(), decision);
+                testbed.require(
+                        earlier == null || earlier.equals(decision),
+                        () -> "P3: %s was decided as %s and as %s".formatted(operation.operation(), earlier, decision));
+            }
+        }
+    }
+
+    private void checkCertificates(byte[] submission, Receipt receipt) {
+        List<Certificate> certificates =
+                CertificateBundle.CODEC.decode(testbed.networkId, submission).certificates();
+        for (int index = 0; index < certificates.size(); index++) {
+            Decision decision = receipt.decisions().get(index);
+            Spend spend = certificates.get(index).spend();
+            if (decision.outcome().isRefusal()) {
+                testbed.counters.increment("certificate", decision.outcome());
+                continue;
+            }
+            DecidedSpend earlier = decidedSpends.putIfAbsent(spend.id(), new DecidedSpend(spend, decision));
+            if (earlier == null) {
+                checkFirstDecision(spend, decision.outcome());
+            } else {
+                testbed.require(
+                        earlier.decision().equals(decision),
+                        () -> "P3: spend %s was decided as %s and as %s"
+                                .formatted(spend.id(), earlier.decision(), decision));
+            }
+        }
+    }
+
+    private void checkFirstDecision(Spend spend, Outcome outcome) {
+        testbed.counters.increment("certificate", outcome);
+        testbed.require(
+                votes.countVoters(spend) >= testbed.scenario.threshold(),
+                () -> "the ledger took spend %s, which has no quorum".formatted(spend.id()));
+        if (!SPENDING_OUTCOMES.contains(outcome)) {
+            testbed.require(
+                    testbed.scenario.allowsDoubleCertificates(),
+                    () -> "P2: spend %s is a second certificate, with too few equivocators".formatted(spend.id()));
+            return;
+        }
+        for (Spend paid : paidSpends) {
+            testbed.require(
+                    !paid.conflictsWith(spend),
+                    () -> "the ledger paid the conflicting spends %s and %s".formatted(paid.id(), spend.id()));
+        }
+        paidSpends.add(spend);
+    }
+}

@@ -1,0 +1,130 @@
+package org.signonce.simulator.network;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.GatewayConfig;
+import org.signonce.gateway.GatewayNode;
+import org.signonce.ledger.LedgerConfig;
+import org.signonce.ledger.LedgerNode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.Node;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.simulator.network.Host.Initializer;
+import org.signonce.watchtower.WatchtowerConfig;
+import org.signonce.watchtower.WatchtowerNode;
+
+/** The production nodes of every role, with small thresholds so that short runs take snapshots and reuse segments. */
+public final class Servers {
+    private static final Duration SUPERVISOR_INTERVAL = Duration.ofMillis(400);
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+    private static final long CLAIM_WINDOW_MILLIS = 5_000;
+
+    private final Testbed testbed;
+    private final Map<Endpoint, Node> nodes = new LinkedHashMap<>();
+    private final List<OperatorHosts> operators = new ArrayList<>();
+
+    public Servers(Testbed testbed) {
+        this.testbed = testbed;
+        NetworkDirectory directory = testbed.directory;
+        directory.ledgerPartitions().forEach(this::addLedgerPartition);
+        for (NetworkDirectory.Operator operator : directory.operators()) {
+            if (testbed.isDishonest(operator.key())) {
+                new DishonestOperator(testbed, operator.seedEndpoints().getFirst());
+            } else {
+                operators.add(new OperatorHosts(testbed, this, operator));
+            }
+        }
+        GatewayConfig gatewayConfig = Json.applyOverrides(
+                "scenario",
+                GatewayConfig.DEFAULTS,
+                Json.getMapper().createObjectNode().put("ask_all_guarantors", testbed.scenario.askAllGuarantors()),
+                GatewayConfig.class);
+        Initializer gatewayInitializer = Initializer.ofBlocking(GatewayNode::initialize);
+        for (Endpoint endpoint : directory.gatewayGroups().getFirst().members()) {
+            addNode(
+                    endpoint,
+                    "gateway",
+                    gatewayInitializer,
+                    gatewayInitializer,
+                    environment ->
+                            new GatewayNode(environment, gatewayConfig, directory, endpoint, testbed.acquirerSecrets));
+        }
+        Initializer watchtowerInitializer = Initializer.ofBlocking(WatchtowerNode::initialize);
+        for (Endpoint endpoint : directory.watchtowerGroups().getFirst().members()) {
+            addNode(
+                    endpoint,
+                    "watchtower",
+                    watchtowerInitializer,
+                    watchtowerInitializer,
+                    environment -> new WatchtowerNode(environment, WatchtowerConfig.DEFAULTS, directory));
+        }
+    }
+
+    /** Starts all hosts of the testbed, restarts them whenever they stop, and runs until every node is ready. */
+    public void start() {
+        superviseHosts();
+        testbed.simulation.tryRunUntil(() -> describeUnreadyNodes() == null, START_TIMEOUT);
+        testbed.require(describeUnreadyNodes() == null, () -> String.valueOf(describeUnreadyNodes()));
+    }
+
+    private void superviseHosts() {
+        testbed.hosts.forEach(Host::startIfStopped);
+        testbed.simulation.schedule(SUPERVISOR_INTERVAL, this::superviseHosts);
+    }
+
+    private void addLedgerPartition(NetworkDirectory.LedgerPartition partition) {
+        LedgerConfig config = new LedgerConfig(CLAIM_WINDOW_MILLIS, 0, 16 << 10, 64);
+        for (Endpoint endpoint : List.of(partition.primary(), Objects.requireNonNull(partition.mirror()))) {
+            addNode(
+                    endpoint,
+                    partition.primary().host(),
+                    (storage, onDurable) -> LedgerNode.initialize(storage, testbed.directory, endpoint, onDurable),
+                    LedgerNode::initializeReplacement,
+                    environment -> new LedgerNode(environment, config, testbed.directory, testbed.ledgerKey, endpoint));
+        }
+    }
+
+    void addNode(
+            Endpoint endpoint,
+            String group,
+            Initializer initializer,
+            Initializer replacementInitializer,
+            Function<Environment, Node> factory) {
+        new Host(
+                testbed,
+                testbed.simulation.addMachine(endpoint),
+                group,
+                initializer,
+                replacementInitializer,
+                environment -> {
+                    nodes.remove(endpoint);
+                    Node node = factory.apply(environment);
+                    node.start();
+                    nodes.put(endpoint, node);
+                });
+    }
+
+    /** Asks a random operator for a split, merge or move, and returns whether one started. */
+    boolean reconfigureShard() {
+        return testbed.drawElement(operators).reconfigureShard();
+    }
+
+    @Nullable
+    String describeUnreadyNodes() {
+        for (Map.Entry<Endpoint, Node> entry : nodes.entrySet()) {
+            if (!entry.getValue().isReady()) {
+                return "liveness: %s is not ready: %s"
+                        .formatted(entry.getKey(), entry.getValue().getStatus());
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,131 @@
+package org.signonce.simulator.network;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.signonce.gateway.AcquirerSecrets;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+import org.signonce.simulator.Counters;
+
+/** What all parts of one run share: the simulation, the keys, the directory and the hosts that faults may hit. */
+public final class Testbed {
+    static final String ACQUIRER = "acquirer";
+
+    public final Simulation simulation;
+    public final RandomGenerator random;
+    public final Scenario scenario;
+    public final NetworkId networkId;
+    public final SigningKey ledgerKey;
+    public final SigningKey issuerKey;
+    public final List<SigningKey> operatorKeys;
+    public final AcquirerSecrets acquirerSecrets;
+    public final NetworkDirectory directory;
+    public final List<Host> hosts = new ArrayList<>();
+    public final Counters counters = new Counters();
+
+    public Testbed(long seed, Function<RandomGenerator, Scenario> scenarioSource) {
+        networkId = new NetworkId(Hash.createRandom(new SplittableRandom(seed)));
+        simulation = new Simulation(seed, networkId);
+        random = simulation.getRandom();
+        scenario = scenarioSource.apply(random);
+        ledgerKey = SigningKey.generate(random);
+        issuerKey = SigningKey.generate(random);
+        operatorKeys = Stream.generate(() -> SigningKey.generate(random))
+                .limit(scenario.getOperatorCount())
+                .toList();
+        acquirerSecrets = new AcquirerSecrets(TokenAuthority.generateSecret(random), SigningKey.generate(random));
+        directory = createDirectory();
+    }
+
+    private NetworkDirectory createDirectory() {
+        List<PublicKey> keys =
+                operatorKeys.stream().map(SigningKey::getPublicKey).toList();
+        return new NetworkDirectory(
+                new NetworkParameters(
+                        networkId,
+                        ledgerKey.getPublicKey(),
+                        issuerKey.getPublicKey(),
+                        Simulation.START_WALL_MILLIS,
+                        Scenario.BATCH_INTERVAL_MILLIS,
+                        scenario.confirmationDepth(),
+                        Scenario.ACCEPT_MARGIN_MILLIS,
+                        scenario.lockLifetimeMillis()),
+                List.of(),
+                IntStream.range(0, keys.size())
+                        .mapToObj(index -> new NetworkDirectory.Operator(
+                                "operator-" + index,
+                                keys.get(index),
+                                createEndpoints(
+                                        "operator-" + index,
+                                        "guarantor-" + index,
+                                        isDishonest(keys.get(index)) ? 1 : 4)))
+                        .toList(),
+                IntStream.range(0, scenario.committeeCount())
+                        .mapToObj(id -> new Committee(
+                                id, keys.subList(id, id + scenario.committeeSize()), scenario.threshold()))
+                        .toList(),
+                IntStream.range(0, scenario.ledgerPartitionCount())
+                        .mapToObj(index -> createEndpoints("ledger", "ledger-" + index, 2))
+                        .map(pair -> new NetworkDirectory.LedgerPartition(pair.getFirst(), pair.getLast()))
+                        .toList(),
+                List.of(new NetworkDirectory.GatewayGroup(createEndpoints(ACQUIRER, "gateway", 3))),
+                List.of(new NetworkDirectory.WatchtowerGroup(createEndpoints("watchtower", "watchtower", 2))));
+    }
+
+    private static List<Endpoint> createEndpoints(String organization, String hostPrefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Endpoint(organization, hostPrefix + "-" + index, 7000))
+                .toList();
+    }
+
+    public SimulatedMachine getMachine(Endpoint endpoint) {
+        return Objects.requireNonNull(simulation.getMachines().get(endpoint), () -> "no machine serves " + endpoint);
+    }
+
+    boolean isDishonest(PublicKey operator) {
+        return scenario.hasDishonestOperator()
+                && operator.equals(operatorKeys.getFirst().getPublicKey());
+    }
+
+    <T> T drawElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    Duration drawDelay(long maxMillis) {
+        return Duration.ofNanos(random.nextLong(maxMillis * 1_000_000));
+    }
+
+    /** Runs {@code action} at random times, {@code meanGapMillis} apart, for the duration of the traffic. */
+    void repeatDuringTraffic(long meanGapMillis, Runnable action) {
+        Duration end = Duration.ofMillis(Scenario.TRAFFIC_MILLIS);
+        for (Duration delay = drawDelay(2 * meanGapMillis);
+                delay.compareTo(end) < 0;
+                delay = delay.plus(drawDelay(2 * meanGapMillis))) {
+            simulation.schedule(delay, action);
+        }
+    }
+
+    /** Fails the run unless {@code condition} holds. */
+    void require(boolean condition, Supplier<String> violation) {
+        if (!condition) {
+            throw simulation.createFailure(violation.get(), null);
+        }
+    }
+}

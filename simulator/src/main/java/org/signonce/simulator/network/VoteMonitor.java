@@ -1,0 +1,121 @@
+package org.signonce.simulator.network;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.VoteRefusal;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.simulated.Message;
+
+/** Checks P1 and P2 on every vote that leaves a guarantor, even one that the network then loses. */
+final class VoteMonitor {
+    private static final Duration EVIDENCE_DEADLINE = Duration.ofSeconds(5);
+
+    private record LockKey(PublicKey operator, Hash lockId) {}
+
+    private record SignedRange(Input input, Hash spendId, boolean wasSentToGateway, long timeNanos) {}
+
+    private final Testbed testbed;
+    private final Map<LockKey, List<SignedRange>> signedRanges = new HashMap<>();
+    private final Map<Hash, Set<PublicKey>> votersBySpend = new HashMap<>();
+    private boolean hasEvidence;
+
+    VoteMonitor(Testbed testbed) {
+        this.testbed = testbed;
+        testbed.simulation.getNetwork().addObserver(this::observeMessage);
+        new WatchtowerClient(testbed.simulation.addClientMachine("subscriber").boot(), testbed.directory)
+                .subscribeToEvidence(this::checkEvidence);
+    }
+
+    int countVoters(Spend spend) {
+        return votersBySpend.getOrDefault(spend.id(), Set.of()).size();
+    }
+
+    boolean hasEvidence() {
+        return hasEvidence;
+    }
+
+    private void checkEvidence(Evidence evidence) {
+        testbed.require(
+                evidence.verify() && testbed.isDishonest(evidence.operator()),
+                () -> "P2: published evidence is invalid or names an honest operator");
+        hasEvidence = true;
+        testbed.counters.increment("evidence");
+    }
+
+    private void observeMessage(Message message) {
+        if (message.isRequest() || !message.hasMethod(GuarantorMethods.VOTE)) {
+            return;
+        }
+        PublicKey operator = testbed.directory
+                .findOperator(message.source().organization())
+                .orElseThrow()
+                .key();
+        message.findResponse(GuarantorMethods.VOTE).ifPresent(response -> {
+            List<Payment> payments =
+                    message.decodeRequest(GuarantorMethods.VOTE).payments();
+            Set<Integer> refusedIndexes = new HashSet<>(
+                    response.refusals().stream().map(VoteRefusal::index).toList());
+            boolean isForGateway = message.destination().organization().equals(Testbed.ACQUIRER);
+            for (int index = 0; index < payments.size(); index++) {
+                if (!refusedIndexes.contains(index)) {
+                    recordVote(operator, payments.get(index).spend(), isForGateway);
+                }
+            }
+        });
+    }
+
+    private void recordVote(PublicKey operator, Spend spend, boolean isForGateway) {
+        testbed.counters.increment("votes");
+        votersBySpend.computeIfAbsent(spend.id(), _ -> new HashSet<>()).add(operator);
+        for (Input input : spend.inputs()) {
+            List<SignedRange> ranges =
+                    signedRanges.computeIfAbsent(new LockKey(operator, input.lockId()), _ -> new ArrayList<>());
+            SignedRange range = new SignedRange(input, spend.id(), isForGateway, testbed.simulation.getNowNanos());
+            for (SignedRange earlier : ranges) {
+                if (!earlier.spendId().equals(spend.id())
+                        && earlier.input().offset() < input.end()
+                        && input.offset() < earlier.input().end()) {
+                    checkEquivocation(operator, earlier, range);
+                }
+            }
+            ranges.add(range);
+        }
+    }
+
+    private void checkEquivocation(PublicKey operator, SignedRange first, SignedRange second) {
+        testbed.require(
+                testbed.isDishonest(operator),
+                () -> "P1: %s signed both %s and %s"
+                        .formatted(
+                                testbed.directory
+                                        .findOperator(operator)
+                                        .orElseThrow()
+                                        .organization(),
+                                first,
+                                second));
+        // The deadline starts when both votes have reached honest parties, which only a run without faults guarantees.
+        if (testbed.scenario.faults().isEmpty()
+                && testbed.scenario.firstOperator() == Scenario.Behaviour.EQUIVOCATING
+                && first.wasSentToGateway()
+                && second.wasSentToGateway()
+                && second.timeNanos() - first.timeNanos() < EVIDENCE_DEADLINE.toNanos()) {
+            testbed.counters.increment("evidence_deadlines");
+            testbed.simulation.schedule(
+                    EVIDENCE_DEADLINE,
+                    () -> testbed.require(
+                            hasEvidence, () -> "P2: no evidence 5 s after %s and %s".formatted(first, second)));
+        }
+    }
+}
