@@ -2,6 +2,9 @@ package org.signonce.cli;
 
 import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.NodeCommands;
+import org.signonce.cli.demo.DemoCommand;
+import org.signonce.cli.evidence.EvidenceCommand;
+import org.signonce.cli.wallet.WalletCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -13,6 +16,9 @@ import picocli.CommandLine.ScopeType;
         description = "A payment network in which k of n guarantors make a transfer safe to accept.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            DemoCommand.class,
+            WalletCommand.class,
+            EvidenceCommand.class,
             ClusterCommand.class,
             NodeCommands.Init.class,
             NodeCommands.Start.class,

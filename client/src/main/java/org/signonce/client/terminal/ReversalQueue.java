@@ -30,23 +30,42 @@ final class ReversalQueue {
     private final Environment environment;
     private final GatewayRouter router;
     private final GatewayClient client;
+    private final LockLookup lockLookup;
     private final BiConsumer<Reversal, SettlementOutcome> onFinished;
     private final Backoff backoff;
     private final ArrayDeque<Reversal> queue = new ArrayDeque<>();
     private int inFlightCount;
     private boolean roundScheduled;
 
-    ReversalQueue(Environment environment, GatewayRouter router, BiConsumer<Reversal, SettlementOutcome> onFinished) {
+    ReversalQueue(
+            Environment environment,
+            GatewayRouter router,
+            LockLookup lockLookup,
+            BiConsumer<Reversal, SettlementOutcome> onFinished) {
         this.environment = environment;
         this.router = router;
+        this.lockLookup = lockLookup;
         this.client = new GatewayClient(environment);
         this.onFinished = onFinished;
         this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.getRandom());
     }
 
     void add(long intentId, ReversalRequest request) {
-        queue.addLast(new Reversal(intentId, request, 0));
-        scheduleRound();
+        enqueue(new Reversal(intentId, request, 0));
+    }
+
+    private void enqueue(Reversal reversal) {
+        ReversalRequest request = reversal.request();
+        if (request.locks().isEmpty()) {
+            lockLookup.fetchLocks(request.signedSpend().spend(), locks -> {
+                var completed = new ReversalRequest(request.credential(), request.signedSpend(), locks);
+                queue.addLast(new Reversal(reversal.intentId(), completed, reversal.attemptIndex()));
+                scheduleRound();
+            });
+        } else {
+            queue.addLast(reversal);
+            scheduleRound();
+        }
     }
 
     private void scheduleRound() {
@@ -82,7 +101,7 @@ final class ReversalQueue {
             backoff.reset();
             onFinished.accept(reversal, outcome);
         } else {
-            queue.addLast(new Reversal(reversal.intentId(), reversal.request(), reversal.attemptIndex() + 1));
+            enqueue(new Reversal(reversal.intentId(), reversal.request(), reversal.attemptIndex() + 1));
         }
         scheduleRound();
     }

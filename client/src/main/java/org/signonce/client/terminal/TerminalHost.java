@@ -52,7 +52,8 @@ public final class TerminalHost {
         this.client = new GatewayClient(environment);
         this.dispatcher = new PaymentDispatcher(environment, router, config.hedgeDelayMillis());
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
-        this.reversals = new ReversalQueue(environment, router, this::finishReversal);
+        this.reversals =
+                new ReversalQueue(environment, router, new LockLookup(environment, directory), this::finishReversal);
     }
 
     /** Opens or creates the intent log and starts to reverse the intents that it holds. */

@@ -1,0 +1,120 @@
+package org.signonce.cli.wallet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.signonce.cli.CommandException;
+import org.signonce.cli.ExitCode;
+import org.signonce.cli.Output;
+import org.signonce.cli.TextTable;
+import org.signonce.client.Wallet;
+import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.client.wallet.WalletException;
+import org.signonce.cluster.Deployment;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.storage.StorageException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the wallet commands share: the wallet directory, which remembers its network, and the error codes. */
+abstract class WalletSubcommand implements Callable<Integer> {
+    /** A command ends too soon for background work, so maintenance runs only where a command asks for it. */
+    static final WalletConfig CONFIG = WalletConfig.DEFAULT.withAutomaticMaintenance(false);
+
+    private static final String NETWORK_FILE = "network.json";
+    private static final String CLUSTER_LINK_FILE = "cluster.path";
+
+    @Mixin
+    final Output output = new Output();
+
+    @Option(
+            names = {"-w", "--wallet"},
+            paramLabel = "DIRECTORY",
+            description = "The wallet's directory (default: ${DEFAULT-VALUE}).")
+    Path directory = Path.of(".signonce", "wallet");
+
+    abstract void execute() throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        try {
+            execute();
+            return ExitCode.OK;
+        } catch (WalletException exception) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    exception.getCode().name().toLowerCase(Locale.ROOT),
+                    String.valueOf(exception.getMessage()));
+        } catch (StorageException exception) {
+            throw new CommandException(ExitCode.ERROR, "storage_error", String.valueOf(exception.getMessage()));
+        }
+    }
+
+    Wallet createWallet(NetworkOptions networkOptions, SigningKey key, WalletConfig config) throws IOException {
+        NetworkDirectory network = networkOptions.readNetwork();
+        Wallet wallet = Wallet.create(network, directory, key, config);
+        Json.write(directory.resolve(NETWORK_FILE), network);
+        Path clusterDirectory = networkOptions.getClusterDirectory();
+        if (clusterDirectory != null) {
+            AtomicFiles.writePublic(directory.resolve(CLUSTER_LINK_FILE), clusterDirectory + "\n");
+        }
+        return wallet;
+    }
+
+    Wallet openWallet() {
+        return Wallet.open(readNetwork(), directory, CONFIG);
+    }
+
+    NetworkDirectory readNetwork() {
+        if (!Files.exists(directory.resolve(NETWORK_FILE))) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "wallet_not_found",
+                    "%s holds no wallet; create one with 'signonce wallet create'".formatted(directory));
+        }
+        return NetworkDirectory.read(directory.resolve(NETWORK_FILE));
+    }
+
+    /** Returns the local cluster for which the wallet was created; {@code remedy} is shown if there is none. */
+    Deployment loadLocalCluster(String remedy) throws IOException {
+        Path linkFile = directory.resolve(CLUSTER_LINK_FILE);
+        if (!Files.exists(linkFile)) {
+            throw new IllegalArgumentException("the wallet does not belong to a local cluster; " + remedy);
+        }
+        return Deployment.load(Path.of(AtomicFiles.readPublic(linkFile).strip()));
+    }
+
+    /** Returns a timeout that covers the confirmation of a batch several times. */
+    Duration getConfirmationTimeout() {
+        return Duration.ofMillis(3 * readNetwork().parameters().getSettlementMarginMillis() + 30_000);
+    }
+
+    void printBalance(Balance balance) {
+        TextTable totals = new TextTable("spendable", "pending", "unsettled", "awaiting reclaim", "account");
+        totals.addRow(
+                balance.spendable(),
+                balance.pending(),
+                balance.unsettled(),
+                balance.awaitingReclaim(),
+                balance.account());
+        TextTable locks = new TextTable("lock", "committee", "amount", "signed", "fallback time", "state");
+        for (Balance.LockSummary lock : balance.locks()) {
+            locks.addRow(
+                    lock.lockId().toString().substring(0, 12),
+                    lock.committeeId(),
+                    lock.amount(),
+                    lock.nextOffset(),
+                    Instant.ofEpochSecond(lock.fallbackTimeMillis() / 1000),
+                    lock.reclaimQueued() ? "reclaim queued" : lock.confirmed() ? "confirmed" : "pending");
+        }
+        output.printResult(balance, balance.locks().isEmpty() ? totals.toString() : totals + "\n" + locks);
+    }
+}
