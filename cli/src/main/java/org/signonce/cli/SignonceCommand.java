@@ -1,5 +1,7 @@
 package org.signonce.cli;
 
+import org.signonce.cli.bench.BenchCommand;
+import org.signonce.cli.bench.CheckCommand;
 import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.NodeCommands;
 import org.signonce.cli.demo.DemoCommand;
@@ -22,6 +24,8 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommands.Init.class,
             NodeCommands.Start.class,
+            BenchCommand.class,
+            CheckCommand.class,
             VersionCommand.class,
         },
         footer = "%nIn a source checkout, 'signonce test' runs the format check, the linters and every test.",

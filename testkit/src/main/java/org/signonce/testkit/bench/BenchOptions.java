@@ -1,0 +1,39 @@
+package org.signonce.testkit.bench;
+
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.testkit.load.WorkerShare;
+
+/**
+ * Where and when a workload runs.
+ *
+ * @param runDirectory an empty or missing directory for the private cluster, the terminals' logs and the history
+ * @param existingCluster the directory of a running cluster, or null to start a private one
+ * @param startTimeMs the Unix time at which the measured interval begins, or null for as soon as possible
+ */
+public record BenchOptions(
+        Path runDirectory,
+        @Nullable Path existingCluster,
+        WorkerShare share,
+        @Nullable Long startTimeMs,
+        Consumer<String> progress) {
+
+    public BenchOptions {
+        if (share.count() > 1 && (existingCluster == null || startTimeMs == null)) {
+            throw new IllegalArgumentException("several workers need an existing cluster and a common start time");
+        }
+    }
+
+    public Path getHistoryDirectory() {
+        return runDirectory.resolve("history");
+    }
+
+    public Path getClientDirectory() {
+        return runDirectory.resolve("clients");
+    }
+
+    public Path getPrivateClusterDirectory() {
+        return runDirectory.resolve("cluster");
+    }
+}

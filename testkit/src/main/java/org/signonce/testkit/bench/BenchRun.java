@@ -1,0 +1,218 @@
+package org.signonce.testkit.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.signonce.checker.CheckReport;
+import org.signonce.checker.HistoryChecker;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.local.LocalCluster;
+import org.signonce.runtime.config.ConfigException;
+import org.signonce.testkit.adversary.Adversaries;
+import org.signonce.testkit.load.HonestTraffic;
+import org.signonce.testkit.report.AttemptStatistics;
+import org.signonce.testkit.report.FaultEvent;
+import org.signonce.testkit.report.ResourceUsage;
+import org.signonce.testkit.report.UsageMonitor;
+import org.signonce.testkit.report.VerifyTimer;
+import org.signonce.testkit.report.WorkerResult;
+import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.workload.TrafficSpec;
+import org.signonce.testkit.workload.Workload;
+
+/** Runs one worker's share of a workload: start, fund, warm up, measure, drain, export and check. */
+public final class BenchRun {
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
+    private static final int PROGRESS_INTERVAL_SECONDS = 10;
+    private static final long START_DELAY_MS = 500;
+
+    private record Measurement(
+            long startTimeMs, List<AttemptStatistics> seconds, ResourceUsage usage, List<FaultEvent> faults) {}
+
+    @FunctionalInterface
+    private interface ScenarioStep {
+        void run(Scenario scenario) throws Exception;
+    }
+
+    private final RunContext context;
+    private final BenchOptions options;
+    private final TrafficSpec traffic;
+    private final List<Scenario> scenarios;
+
+    private BenchRun(RunContext context, BenchOptions options) {
+        this.context = context;
+        this.options = options;
+        this.traffic = context.getWorkload().traffic();
+        this.scenarios = Adversaries.createScenarios(context.getWorkload());
+    }
+
+    /** Blocks for the whole run. Everything that it started has stopped when it returns or throws. */
+    public static WorkerResult runWorkload(Workload workload, BenchOptions options)
+            throws IOException, InterruptedException {
+        double verifyMicros = VerifyTimer.measureVerifyMicros();
+        Path existingCluster = options.existingCluster();
+        Measurement measurement;
+        Map<String, Long> counters;
+        try (LocalCluster cluster = existingCluster != null
+                        ? LocalCluster.attach(existingCluster)
+                        : LocalCluster.create(options.getPrivateClusterDirectory(), workload.topology());
+                var context = new RunContext(workload, options, cluster)) {
+            measurement = new BenchRun(context, options).runPhases();
+            counters = context.getCounters().toSortedMap();
+        }
+        options.progress().accept("Checking the history");
+        CheckReport check = HistoryChecker.check(options.getHistoryDirectory());
+        return new WorkerResult(
+                WorkerResult.VERSION,
+                options.share().index(),
+                options.share().count(),
+                measurement.startTimeMs(),
+                measurement.seconds(),
+                counters,
+                measurement.usage(),
+                verifyMicros,
+                measurement.faults(),
+                check);
+    }
+
+    private Measurement runPhases() throws IOException, InterruptedException {
+        requireLastingLocks();
+        if (options.existingCluster() == null) {
+            context.runTasks(createTasks(scenario -> scenario.configureCluster(context)));
+            options.progress()
+                    .accept("Starting %d nodes"
+                            .formatted(
+                                    context.getCluster().getDeployment().nodes().size()));
+            context.getCluster().startAll(options.progress());
+        }
+        HonestTraffic honestTraffic = fundWallets();
+        long startTimeMs = chooseStartTimeMs();
+        honestTraffic.start(startTimeMs);
+        ResourceUsage usage = runLoad(honestTraffic, startTimeMs);
+
+        options.progress().accept("Draining");
+        List<RunContext.Task> drainTasks = createTasks(Scenario::stop);
+        drainTasks.add(() -> honestTraffic.drain(DRAIN_TIMEOUT));
+        context.runTasks(drainTasks);
+        var ledgerRecorder = new LedgerRecorder(context);
+        ledgerRecorder.awaitSettlement(hasFailedTaps() ? 2 : 1);
+        context.runTasks(createTasks(Scenario::finish));
+        ledgerRecorder.recordBatches(options.getHistoryDirectory());
+        return new Measurement(
+                startTimeMs, honestTraffic.collectSeconds(0, traffic.sumDurationSeconds()), usage, List.of());
+    }
+
+    /** Honest wallets do not renew, so their locks must outlast the run; expiring locks belong to cheating senders. */
+    private void requireLastingLocks() {
+        var parameters = context.getDirectory().parameters();
+        long minLifetimeMs = parameters.acceptMarginMillis()
+                + 2 * parameters.getSettlementMarginMillis()
+                + 1_100L * (traffic.warmupSeconds() + traffic.sumDurationSeconds());
+        if (traffic.lockLifetimeMs() < minLifetimeMs) {
+            throw new ConfigException(
+                    "traffic.lock_lifetime_ms must cover the run and the accept margin: expected at least %d, got %d"
+                            .formatted(minLifetimeMs, traffic.lockLifetimeMs()),
+                    null);
+        }
+    }
+
+    private HonestTraffic fundWallets() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        context.getMerchants()
+                .registerReversalKey(
+                        context.getLedger(),
+                        context.getCluster().getDeployment().readReversalKey().getPublicKey(),
+                        options.share());
+        var honestTraffic = new AtomicReference<HonestTraffic>();
+        List<RunContext.Task> tasks = createTasks(scenario -> scenario.prepare(context));
+        tasks.add(() -> honestTraffic.set(new HonestTraffic(context)));
+        context.runTasks(tasks);
+        context.getCounters().add("max_funding_ms", (System.nanoTime() - startNanos) / 1_000_000);
+        return Objects.requireNonNull(honestTraffic.get());
+    }
+
+    private long chooseStartTimeMs() {
+        long nowMs = System.currentTimeMillis();
+        Long startTimeMs = options.startTimeMs();
+        if (startTimeMs == null) {
+            return nowMs + START_DELAY_MS + traffic.warmupSeconds() * 1_000L;
+        }
+        if (startTimeMs < nowMs) {
+            throw new IllegalStateException("funding ended %d s after the start time; choose a later one"
+                    .formatted((nowMs - startTimeMs) / 1_000));
+        }
+        return startTimeMs;
+    }
+
+    private ResourceUsage runLoad(HonestTraffic honestTraffic, long startTimeMs) throws InterruptedException {
+        options.progress()
+                .accept("Warming up; the measured interval begins in %d s"
+                        .formatted((startTimeMs - System.currentTimeMillis()) / 1_000));
+        long endTimeMs = startTimeMs + traffic.sumDurationSeconds() * 1_000L;
+        var usage = new AtomicReference<ResourceUsage>();
+        List<RunContext.Task> tasks = createTasks(scenario -> {
+            sleepUntil(startTimeMs - traffic.warmupSeconds() * 1_000L);
+            scenario.beginWarmup();
+            sleepUntil(startTimeMs);
+            scenario.start();
+        });
+        tasks.add(() -> usage.set(UsageMonitor.measureInterval(listUsageSubjects(), startTimeMs, endTimeMs)));
+        tasks.add(() -> printProgress(honestTraffic, startTimeMs));
+        context.runTasks(tasks);
+        return Objects.requireNonNull(usage.get());
+    }
+
+    private void printProgress(HonestTraffic honestTraffic, long startTimeMs) throws InterruptedException {
+        for (int end = PROGRESS_INTERVAL_SECONDS;
+                end < traffic.sumDurationSeconds();
+                end += PROGRESS_INTERVAL_SECONDS) {
+            sleepUntil(startTimeMs + (end + 1) * 1_000L);
+            var window = new AttemptStatistics();
+            honestTraffic.collectSeconds(end - PROGRESS_INTERVAL_SECONDS, end).forEach(window::add);
+            options.progress()
+                    .accept("%4d s: %d accepted/s, success %.5f, p50 %.1f ms, p99 %.1f ms"
+                            .formatted(
+                                    end,
+                                    window.getAccepted() / PROGRESS_INTERVAL_SECONDS,
+                                    window.getSuccessRatio(),
+                                    window.getLatencyMs(50),
+                                    window.getLatencyMs(99)));
+        }
+    }
+
+    private List<UsageMonitor.Subject> listUsageSubjects() {
+        LocalCluster cluster = context.getCluster();
+        List<UsageMonitor.Subject> subjects = new ArrayList<>();
+        subjects.add(new UsageMonitor.Subject(
+                "load_generator", options.getClientDirectory(), () -> Optional.of(ProcessHandle.current())));
+        for (NodeSpec node : cluster.getDeployment().nodes()) {
+            subjects.add(new UsageMonitor.Subject(
+                    node.role().toString(),
+                    cluster.getDeployment().getDataDirectory(node),
+                    () -> cluster.findProcess(node)));
+        }
+        return subjects;
+    }
+
+    /** A failed tap's money may take two batches to return. */
+    private boolean hasFailedTaps() {
+        return !scenarios.isEmpty()
+                || context.getCounters().toSortedMap().keySet().stream().anyMatch(name -> name.endsWith("_taps"));
+    }
+
+    private List<RunContext.Task> createTasks(ScenarioStep step) {
+        List<RunContext.Task> tasks = new ArrayList<>();
+        scenarios.forEach(scenario -> tasks.add(() -> step.run(scenario)));
+        return tasks;
+    }
+
+    private static void sleepUntil(long timeMs) throws InterruptedException {
+        Thread.sleep(Math.max(0, timeMs - System.currentTimeMillis()));
+    }
+}

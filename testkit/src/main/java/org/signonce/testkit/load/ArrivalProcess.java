@@ -1,0 +1,97 @@
+package org.signonce.testkit.load;
+
+import java.util.random.RandomGenerator;
+import org.signonce.testkit.workload.TrafficSpec;
+import org.signonce.testkit.workload.TrafficSpec.Bursts;
+import org.signonce.testkit.workload.TrafficSpec.Phase;
+
+/**
+ * The scheduled send times of one load thread: a Poisson process whose rate follows the warm-up, the phases and the
+ * bursts. It depends on the random source alone, never on replies, which makes the load open-loop. Times are
+ * nanoseconds since the start of the measured interval, so they are negative during the warm-up.
+ */
+final class ArrivalProcess {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+    /** The warm-up grows geometrically from this share of the first rate, because cold JVMs are that much slower. */
+    private static final double INITIAL_WARMUP_SHARE = 0.02;
+
+    /** The share of the warm-up after which the first phase's rate is reached. */
+    private static final double RAMP_SHARE = 0.7;
+
+    private final TrafficSpec traffic;
+    private final double rateShare;
+    private final RandomGenerator random;
+    private final long endNanos;
+    private long timeNanos;
+
+    /** Creates the arrivals from {@code startNanos} on, at {@code rateShare} of the workload's rate. */
+    ArrivalProcess(TrafficSpec traffic, double rateShare, long startNanos, RandomGenerator random) {
+        this.traffic = traffic;
+        this.rateShare = rateShare;
+        this.random = random;
+        this.endNanos = traffic.sumDurationSeconds() * NANOS_PER_SECOND;
+        this.timeNanos = startNanos;
+        advance();
+    }
+
+    boolean isFinished() {
+        return timeNanos >= endNanos;
+    }
+
+    long getTimeNanos() {
+        return timeNanos;
+    }
+
+    /** Moves to the next arrival by integrating the rate, which is constant within each millisecond. */
+    void advance() {
+        double remainingMass = random.nextExponential();
+        while (!isFinished()) {
+            long timeMs = Math.floorDiv(timeNanos, NANOS_PER_MILLI);
+            long stepNanos = (timeMs + 1) * NANOS_PER_MILLI - timeNanos;
+            double ratePerNano = rateShare * getPhaseRate(timeMs) * getBurstFactor(timeMs) / NANOS_PER_SECOND;
+            if (ratePerNano * stepNanos > remainingMass) {
+                timeNanos += (long) (remainingMass / ratePerNano);
+                return;
+            }
+            remainingMass -= ratePerNano * stepNanos;
+            timeNanos += stepNanos;
+        }
+    }
+
+    /** Returns the index of the burst that caused the current arrival, or -1 if it belongs to the base traffic. */
+    int drawBurstIndex() {
+        Bursts bursts = traffic.bursts();
+        long timeMs = Math.floorDiv(timeNanos, NANOS_PER_MILLI);
+        boolean isExtra = isInBurst(timeMs) && random.nextDouble() * bursts.rateMultiplier() >= 1;
+        return isExtra ? (int) Math.abs(Math.floorDiv(timeMs, bursts.intervalMs())) : -1;
+    }
+
+    private double getPhaseRate(long timeMs) {
+        if (timeMs < 0) {
+            double warmupProgress = 1 + timeMs / (traffic.warmupSeconds() * 1_000.0);
+            double remainingRamp = Math.clamp(1 - warmupProgress / RAMP_SHARE, 0.0, 1.0);
+            return traffic.phases().getFirst().ratePerSecond() * Math.pow(INITIAL_WARMUP_SHARE, remainingRamp);
+        }
+        long phaseEndMs = 0;
+        for (Phase phase : traffic.phases()) {
+            phaseEndMs += phase.durationSeconds() * 1_000L;
+            if (timeMs < phaseEndMs) {
+                return phase.ratePerSecond();
+            }
+        }
+        return 0;
+    }
+
+    private double getBurstFactor(long timeMs) {
+        Bursts bursts = traffic.bursts();
+        double meanFactor = 1 + (bursts.rateMultiplier() - 1) * bursts.durationMs() / bursts.intervalMs();
+        return (isInBurst(timeMs) ? bursts.rateMultiplier() : 1) / meanFactor;
+    }
+
+    private boolean isInBurst(long timeMs) {
+        Bursts bursts = traffic.bursts();
+        return Math.floorMod(timeMs, bursts.intervalMs()) >= bursts.intervalMs() - bursts.durationMs();
+    }
+}

@@ -1,0 +1,113 @@
+package org.signonce.testkit.load;
+
+import java.util.BitSet;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.signonce.testkit.workload.TrafficSpec;
+
+/** Decides who pays whom and how much on one load thread, and when a wallet tops up. */
+final class ShopperModel {
+    private static final int MAX_WALLET_DRAWS = 64;
+
+    /** One payment that a shopper intends; {@code gateIndex} selects one of the merchant's two terminals. */
+    record Purchase(int walletRank, int merchantIndex, int gateIndex, int amount, int inputCount, int retryCount) {}
+
+    private final TrafficSpec traffic;
+    private final WalletPool wallets;
+    private final WalletFunding funding;
+    private final Executor eventLoop;
+    private final RandomGenerator random;
+    private final double hottestWalletProbability;
+    private final SkewedSampler walletSampler;
+    private final SkewedSampler merchantSampler;
+    private final BitSet ranksToppingUp = new BitSet();
+
+    ShopperModel(
+            TrafficSpec traffic,
+            WalletPool wallets,
+            WalletFunding funding,
+            double hottestWalletProbability,
+            Executor eventLoop,
+            RandomGenerator random) {
+        this.traffic = traffic;
+        this.wallets = wallets;
+        this.funding = funding;
+        this.hottestWalletProbability = hottestWalletProbability;
+        this.eventLoop = eventLoop;
+        this.random = random;
+        this.walletSampler =
+                new SkewedSampler(wallets.getCount(), traffic.wallets().skew());
+        this.merchantSampler = new SkewedSampler(
+                traffic.merchants().count(), traffic.merchants().skew());
+    }
+
+    /** Returns null if the drawn wallets are all empty. {@code burstIndex} is negative outside a burst. */
+    @Nullable
+    Purchase drawPurchase(int burstIndex) {
+        int amount = drawUniform(traffic.amount());
+        int rank = drawBoolean(hottestWalletProbability) ? 0 : walletSampler.drawRank(random);
+        for (int drawCount = 1; !wallets.canPay(rank, amount); drawCount++) {
+            startTopUp(rank);
+            if (drawCount == MAX_WALLET_DRAWS) {
+                return null;
+            }
+            rank = drawUniformWalletRank();
+        }
+        if (drawBoolean(traffic.topUpRatio())) {
+            startTopUp(rank);
+        }
+        return new Purchase(rank, drawMerchant(burstIndex), 0, amount, drawUniform(traffic.inputsPerSpend()), 0);
+    }
+
+    /** Returns the shopper's next attempt after a failed tap, or null if the shopper gives up. */
+    @Nullable
+    Purchase drawRetry(Purchase failed) {
+        TrafficSpec.Retries retries = traffic.retries();
+        if (failed.retryCount() >= retries.maxCount() || !drawBoolean(retries.ratio())) {
+            return null;
+        }
+        int gateIndex = drawBoolean(retries.otherGateRatio()) ? 1 - failed.gateIndex() : failed.gateIndex();
+        return new Purchase(
+                failed.walletRank(),
+                failed.merchantIndex(),
+                gateIndex,
+                failed.amount(),
+                failed.inputCount(),
+                failed.retryCount() + 1);
+    }
+
+    int drawUniformWalletRank() {
+        return random.nextInt(wallets.getCount());
+    }
+
+    boolean drawBoolean(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    private int drawMerchant(int burstIndex) {
+        TrafficSpec.Population merchants = traffic.merchants();
+        if (burstIndex >= 0) {
+            int stationSize = traffic.bursts().merchantCount();
+            return (int) (((long) burstIndex * stationSize + random.nextInt(stationSize)) % merchants.count());
+        }
+        return drawBoolean(merchants.hottestShare()) ? 0 : merchantSampler.drawRank(random);
+    }
+
+    private int drawUniform(TrafficSpec.Range range) {
+        return random.nextInt(range.min(), range.max() + 1);
+    }
+
+    private void startTopUp(int rank) {
+        if (ranksToppingUp.get(rank)) {
+            return;
+        }
+        ranksToppingUp.set(rank);
+        funding.requestTopUp(
+                wallets.getWalletIndex(rank),
+                locks -> eventLoop.execute(() -> {
+                    wallets.replaceLocks(rank, locks);
+                    ranksToppingUp.clear(rank);
+                }));
+    }
+}

@@ -1,0 +1,74 @@
+package org.signonce.testkit.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.ledger.FundedLocks;
+import org.signonce.testkit.workload.TrafficSpec;
+
+/** Creates the honest wallets' locks: all at once before the run, and as top-ups during it. */
+final class WalletFunding {
+    private static final long TOP_UP_INTERVAL_MS = 500;
+
+    private record TopUp(int walletIndex, Consumer<WalletPool.LockSet> onConfirmed) {}
+
+    private final RunContext context;
+    private final TrafficSpec traffic;
+    private final WalletKeys keys;
+
+    /** Bounded by the wallet count, because a wallet has at most one top-up in progress. */
+    private final BlockingQueue<TopUp> requestedTopUps = new LinkedBlockingQueue<>();
+
+    WalletFunding(RunContext context, WalletKeys keys) {
+        this.context = context;
+        this.traffic = context.getWorkload().traffic();
+        this.keys = keys;
+    }
+
+    FundedLocks fundAllWallets() throws InterruptedException {
+        return fundWallets(keys.getCount(), position -> position);
+    }
+
+    /** Thread-safe; {@code onConfirmed} runs on another thread once the new locks are spendable. */
+    void requestTopUp(int walletIndex, Consumer<WalletPool.LockSet> onConfirmed) {
+        requestedTopUps.add(new TopUp(walletIndex, onConfirmed));
+    }
+
+    /** Submits the requested top-ups periodically until the run ends. */
+    void startTopUps() {
+        context.startTask(() -> {
+            while (true) {
+                List<TopUp> topUps = new ArrayList<>(List.of(requestedTopUps.take()));
+                Thread.sleep(TOP_UP_INTERVAL_MS);
+                requestedTopUps.drainTo(topUps);
+                context.startTask(() -> fundTopUps(topUps));
+            }
+        });
+    }
+
+    private void fundTopUps(List<TopUp> topUps) throws InterruptedException {
+        FundedLocks locks =
+                fundWallets(topUps.size(), position -> topUps.get(position).walletIndex());
+        for (int position = 0; position < topUps.size(); position++) {
+            int firstIndex = position * traffic.inputsPerSpend().max();
+            topUps.get(position).onConfirmed().accept(new WalletPool.LockSet(locks, firstIndex));
+        }
+        context.getCounters().add("top_ups", topUps.size());
+    }
+
+    private FundedLocks fundWallets(int walletCount, IntUnaryOperator walletIndexes) throws InterruptedException {
+        long fallbackTimeMs = context.getLedger().fetchTimeMillis() + traffic.lockLifetimeMs();
+        int locksPerWallet = traffic.inputsPerSpend().max();
+        return context.getFunder().fundLocks(Math.multiplyExact(walletCount, locksPerWallet), lockIndex -> {
+            int walletIndex = walletIndexes.applyAsInt(lockIndex / locksPerWallet);
+            var terms = new LockTerms(keys.getPublicKey(walletIndex), keys.getCommitteeId(walletIndex), fallbackTimeMs);
+            return new LockOrder(terms, traffic.lockAmount());
+        });
+    }
+}

@@ -1,0 +1,96 @@
+package org.signonce.testkit.report;
+
+import java.util.List;
+import java.util.Map;
+import org.signonce.checker.Violation;
+
+/** The result of {@code signonce bench}. docs/benchmarking.md describes every field. */
+public record BenchReport(
+        long attempted,
+        long accepted,
+        long refused,
+        long timedOut,
+        double acceptedPerSecond,
+        double successRatio,
+        double minWindowSuccessRatio,
+        Latency latencyMs,
+        Map<String, Double> cpuUsPerTransfer,
+        double verifyUs,
+        long unsettled,
+        long claimedValue,
+        long unpaidValue,
+        List<Violation> violations,
+        long faultsInjected,
+        long shardReconfigurations,
+        long conflictProbes,
+        long races,
+        long doubleCertificates,
+        long reclaims,
+        long reversals,
+        long maxEvidenceDelayMs,
+        Map<String, Double> diskWriteBytesPerTransfer,
+        Map<String, Double> diskGrowthBytesPerTransfer,
+        Map<String, Long> maxResidentBytes,
+        Map<String, Long> counters,
+        long startTimeMs,
+        List<FaultEvent> faults,
+        List<Second> timeSeries) {
+
+    /** Percentiles of the accepted attempts' latency. */
+    public record Latency(double p50, double p99, double p999, double max) {
+        static Latency of(AttemptStatistics statistics) {
+            return new Latency(
+                    statistics.getLatencyMs(50),
+                    statistics.getLatencyMs(99),
+                    statistics.getLatencyMs(99.9),
+                    statistics.getLatencyMs(100));
+        }
+    }
+
+    /** The attempts that were scheduled in one second of the measured interval. */
+    public record Second(long attempted, long acceptedInTime, Latency latencyMs) {}
+
+    /** Returns whether a promise was violated or an accepted transfer did not settle. */
+    public boolean hasFailed() {
+        return !violations.isEmpty() || unsettled > 0;
+    }
+
+    /** Returns the main fields for a terminal. */
+    public String formatText() {
+        var text = new StringBuilder("""
+                Attempts      %d: %d accepted, %d refused, %d timed out
+                Rate          %.0f accepted/s
+                Success       %.5f within 300 ms; %.5f in the worst 10 s window
+                Latency       p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms
+                CPU           us per transfer: %s; one verification: %.1f us
+                Faults        %d, and %d shard reconfigurations
+                Adversaries   %d conflict probes, %d races, %d double certificates
+                Settlement    %d unsettled, %d reversals, %d reclaims
+                Violations    %d
+                """.formatted(
+                        attempted,
+                        accepted,
+                        refused,
+                        timedOut,
+                        acceptedPerSecond,
+                        successRatio,
+                        minWindowSuccessRatio,
+                        latencyMs.p50(),
+                        latencyMs.p99(),
+                        latencyMs.p999(),
+                        latencyMs.max(),
+                        cpuUsPerTransfer,
+                        verifyUs,
+                        faultsInjected,
+                        shardReconfigurations,
+                        conflictProbes,
+                        races,
+                        doubleCertificates,
+                        unsettled,
+                        reversals,
+                        reclaims,
+                        violations.size()));
+        violations.forEach(violation -> text.append("  %s: %s%n".formatted(violation.promise(), violation.message())));
+        return text.toString();
+    }
+}

@@ -1,0 +1,133 @@
+package org.signonce.testkit.report;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.signonce.checker.CheckReport;
+
+/** Merges the results of a run's workers into its report. */
+public final class ReportBuilder {
+    private static final int WINDOW_SECONDS = 10;
+
+    private final List<WorkerResult> workers;
+    private final List<AttemptStatistics> seconds = new ArrayList<>();
+    private final AttemptStatistics total = new AttemptStatistics();
+    private final CheckReport check;
+    private final Counters counters = new Counters();
+
+    /** Requires exactly one result for each worker of one run. */
+    public ReportBuilder(List<WorkerResult> workers) {
+        requireCompleteRun(workers);
+        this.workers = workers;
+        for (int second = 0; second < workers.getFirst().seconds().size(); second++) {
+            var statistics = new AttemptStatistics();
+            for (WorkerResult worker : workers) {
+                statistics.add(worker.seconds().get(second));
+            }
+            seconds.add(statistics);
+            total.add(statistics);
+        }
+        this.check = CheckReport.merge(workers.stream().map(WorkerResult::check).toList());
+        workers.forEach(worker -> counters.addAll(worker.counters()));
+        check.counts().forEach((name, count) -> counters.add("history." + name, count));
+    }
+
+    /** Builds the report; {@code hostUsage} and {@code externalFaults} add what no worker could observe. */
+    public BenchReport buildReport(List<ResourceUsage> hostUsage, List<FaultEvent> externalFaults) {
+        ResourceUsage usage =
+                ResourceUsage.merge(Stream.concat(workers.stream().map(WorkerResult::usage), hostUsage.stream())
+                        .toList());
+        List<FaultEvent> faults = Stream.concat(
+                        workers.stream().flatMap(worker -> worker.faults().stream()), externalFaults.stream())
+                .sorted(Comparator.comparingDouble(FaultEvent::startSeconds))
+                .toList();
+        long reconfigurationCount = faults.stream()
+                .filter(fault -> fault.type().isReconfiguration())
+                .count();
+        return new BenchReport(
+                total.getAttempted(),
+                total.getAccepted(),
+                total.getRefused(),
+                total.getTimedOut(),
+                roundToTenth((double) total.getAccepted() / seconds.size()),
+                total.getSuccessRatio(),
+                findMinWindowSuccessRatio(),
+                BenchReport.Latency.of(total),
+                divideByTransfers(usage.cpuMicros()),
+                roundToTenth(workers.stream()
+                        .mapToDouble(WorkerResult::verifyUs)
+                        .average()
+                        .orElseThrow()),
+                check.unsettled(),
+                check.claimedValue(),
+                check.unpaidValue(),
+                check.violations(),
+                faults.size() - reconfigurationCount,
+                reconfigurationCount,
+                counters.getValue("conflict_probes"),
+                counters.getValue("races"),
+                check.doubleCertificates(),
+                check.reclaims(),
+                check.reversals(),
+                check.maxEvidenceDelayMs(),
+                divideByTransfers(usage.diskWriteBytes()),
+                divideByTransfers(usage.diskGrowthBytes()),
+                usage.maxResidentBytes(),
+                counters.toSortedMap(),
+                workers.getFirst().startTimeMs(),
+                faults,
+                seconds.stream()
+                        .map(second -> new BenchReport.Second(
+                                second.getAttempted(), second.getAcceptedInTime(), BenchReport.Latency.of(second)))
+                        .toList());
+    }
+
+    private static void requireCompleteRun(List<WorkerResult> workers) {
+        if (workers.isEmpty()) {
+            throw new IllegalArgumentException("at least one worker result is required");
+        }
+        WorkerResult first = workers.getFirst();
+        List<Integer> indexes =
+                workers.stream().map(WorkerResult::workerIndex).sorted().toList();
+        if (!indexes.equals(IntStream.range(0, first.workerCount()).boxed().toList())) {
+            throw new IllegalArgumentException("expected one result for each of %d workers, got indexes %s"
+                    .formatted(first.workerCount(), indexes));
+        }
+        for (WorkerResult worker : workers) {
+            if (worker.startTimeMs() != first.startTimeMs()
+                    || worker.seconds().size() != first.seconds().size()) {
+                throw new IllegalArgumentException("workers %d and %d measured different intervals"
+                        .formatted(first.workerIndex(), worker.workerIndex()));
+            }
+        }
+    }
+
+    /** Considers a window starting at every second; a run shorter than a window is one window. */
+    private double findMinWindowSuccessRatio() {
+        int windowSeconds = Math.min(WINDOW_SECONDS, seconds.size());
+        double minRatio = 1;
+        for (int start = 0; start + windowSeconds <= seconds.size(); start++) {
+            var window = new AttemptStatistics();
+            seconds.subList(start, start + windowSeconds).forEach(window::add);
+            minRatio = Math.min(minRatio, window.getSuccessRatio());
+        }
+        return minRatio;
+    }
+
+    private Map<String, Double> divideByTransfers(Map<String, Long> valuesByRole) {
+        double transferCount = Math.max(1, total.getAccepted());
+        long sum = valuesByRole.values().stream().mapToLong(Long::longValue).sum();
+        Map<String, Double> quotients = new LinkedHashMap<>();
+        quotients.put("total", roundToTenth(sum / transferCount));
+        valuesByRole.forEach((role, value) -> quotients.put(role, roundToTenth(value / transferCount)));
+        return quotients;
+    }
+
+    private static double roundToTenth(double value) {
+        return Math.round(value * 10) / 10.0;
+    }
+}

@@ -1,0 +1,32 @@
+package org.signonce.testkit.report;
+
+import java.util.List;
+import java.util.Map;
+import org.signonce.checker.CheckReport;
+
+/**
+ * Everything that one load generator process measured, in a form that merges with the other workers' results.
+ *
+ * @param startTimeMs the Unix time at which the measured interval began
+ * @param seconds the attempts scheduled in each second of the measured interval
+ * @param counters by snake_case name; merged by sum, or by maximum if the name starts with {@code max_}
+ */
+public record WorkerResult(
+        int version,
+        int workerIndex,
+        int workerCount,
+        long startTimeMs,
+        List<AttemptStatistics> seconds,
+        Map<String, Long> counters,
+        ResourceUsage usage,
+        double verifyUs,
+        List<FaultEvent> faults,
+        CheckReport check) {
+    public static final int VERSION = 1;
+
+    public WorkerResult {
+        if (version != VERSION) {
+            throw new IllegalArgumentException("version must be %d, got %d".formatted(VERSION, version));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package org.signonce.testkit.workload;
+
+import static org.signonce.testkit.workload.Parameters.requireRange;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.Role;
+
+/** The faults of a workload. docs/workloads.md describes every key. */
+public record FaultSpec(List<Timed> timed, List<Sequence> random) {
+    private static final long MAX_MILLIS = 7 * 86_400_000L;
+
+    /**
+     * One fault.
+     *
+     * @param role the role from which a node is drawn; null means the guarantors, or the ledger for a stall
+     * @param node the name of the node, instead of a drawn one
+     * @param wholeGroup whether the fault hits every node of the operator, ledger partition or gateway group
+     * @param amountMs the size of a clock step, or the delay of each sync of a slow disk
+     */
+    public record Action(
+            FaultType type,
+            @Nullable Role role,
+            @Nullable String node,
+            boolean wholeGroup,
+            long durationMs,
+            long amountMs) {
+        public Action {
+            if (type == null) {
+                throw new IllegalArgumentException("type is required");
+            }
+            if (role != null && node != null) {
+                throw new IllegalArgumentException(
+                        "role and node are mutually exclusive, got " + role + " and " + node);
+            }
+            requireRange("duration_ms", durationMs, 0, MAX_MILLIS);
+            requireRange("amount_ms", amountMs, type == FaultType.CLOCK_STEP ? -MAX_MILLIS : 0, MAX_MILLIS);
+            if (amountMs == 0 && (type == FaultType.CLOCK_STEP || type == FaultType.SLOW_DISK)) {
+                throw new IllegalArgumentException("amount_ms is required for type " + type);
+            }
+            if (wholeGroup && (type.isDataLoss() || type.isReconfiguration())) {
+                throw new IllegalArgumentException("whole_group is not supported for type " + type);
+            }
+        }
+
+        public Role resolveRole() {
+            if (role != null) {
+                return role;
+            }
+            return type == FaultType.LEDGER_STALL ? Role.LEDGER : Role.GUARANTOR;
+        }
+    }
+
+    /** A fault at a fixed offset in the measured interval. */
+    public record Timed(double atSeconds, Action fault) {
+        public Timed {
+            requireRange("at_seconds", atSeconds, 0, MAX_MILLIS / 1_000.0);
+            if (fault == null) {
+                throw new IllegalArgumentException("fault is required");
+            }
+        }
+    }
+
+    /** Faults that are drawn from {@code choices} without replacement, starting over when all have been used. */
+    public record Sequence(long meanIntervalMs, List<Action> choices) {
+        public Sequence {
+            requireRange("mean_interval_ms", meanIntervalMs, 10, MAX_MILLIS);
+            if (choices == null || choices.isEmpty()) {
+                throw new IllegalArgumentException("choices must not be empty");
+            }
+            choices = List.copyOf(choices);
+        }
+    }
+
+    public FaultSpec {
+        timed = timed == null ? List.of() : List.copyOf(timed);
+        random = random == null ? List.of() : List.copyOf(random);
+    }
+
+    public List<Action> listActions() {
+        return Stream.concat(
+                        timed.stream().map(Timed::fault),
+                        random.stream().flatMap(sequence -> sequence.choices().stream()))
+                .toList();
+    }
+}

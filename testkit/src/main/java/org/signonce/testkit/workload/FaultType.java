@@ -1,0 +1,38 @@
+package org.signonce.testkit.workload;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** The faults that a workload can schedule. docs/workloads.md describes each. */
+public enum FaultType {
+    KILL,
+    PAUSE,
+    POWER_LOSS,
+    PARTITION,
+    FULL_DISK,
+    SLOW_DISK,
+    EMPTY_DISK,
+    OLD_DISK,
+    DUPLICATE_PROCESS,
+    CLOCK_STEP,
+    SHARD_SPLIT,
+    SHARD_MERGE,
+    SHARD_MOVE,
+    LEDGER_STALL;
+
+    /** Returns whether this is an administrative change of a shard map, during which every node stays healthy. */
+    public boolean isReconfiguration() {
+        return this == SHARD_SPLIT || this == SHARD_MERGE || this == SHARD_MOVE;
+    }
+
+    /** Returns whether the node loses data that it had made durable. */
+    public boolean isDataLoss() {
+        return this == EMPTY_DISK || this == OLD_DISK;
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

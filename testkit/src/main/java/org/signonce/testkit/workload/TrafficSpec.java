@@ -1,0 +1,128 @@
+package org.signonce.testkit.workload;
+
+import static org.signonce.testkit.workload.Parameters.requireRange;
+import static org.signonce.testkit.workload.Parameters.requireRatio;
+
+import java.util.List;
+
+/** The honest traffic of a workload. docs/workloads.md describes every key. */
+public record TrafficSpec(
+        List<Phase> phases,
+        int warmupSeconds,
+        Bursts bursts,
+        Population wallets,
+        Population merchants,
+        Range amount,
+        Range inputsPerSpend,
+        long lockAmount,
+        long lockLifetimeMs,
+        int tapTimeoutMs,
+        double topUpRatio,
+        double walletToWalletRatio,
+        double duplicateRatio,
+        double abortRatio,
+        Retries retries,
+        double statusQueryRatio,
+        int loadThreads,
+        int terminalFlushIntervalUs) {
+    private static final int MAX_DURATION_SECONDS = 86_400;
+    private static final int MAX_INPUTS = 8;
+
+    public static final TrafficSpec DEFAULT = new TrafficSpec(
+            List.of(new Phase(1_000, 60)),
+            /* warmupSeconds= */ 20,
+            new Bursts(5_000, 400, 1.3, 20),
+            /* wallets= */ new Population(100_000, 0.8, 0),
+            /* merchants= */ new Population(14_000, 0.9, 0),
+            /* amount= */ new Range(100, 900),
+            /* inputsPerSpend= */ new Range(1, 1),
+            /* lockAmount= */ 2_000_000_000L,
+            /* lockLifetimeMs= */ 30 * 86_400_000L,
+            /* tapTimeoutMs= */ 2_000,
+            /* topUpRatio= */ 0,
+            /* walletToWalletRatio= */ 0,
+            /* duplicateRatio= */ 0,
+            /* abortRatio= */ 0,
+            new Retries(0, 0.5, 2, 500),
+            /* statusQueryRatio= */ 0,
+            /* loadThreads= */ 0,
+            /* terminalFlushIntervalUs= */ 2_000);
+
+    /** An interval with a constant mean rate, summed over all workers. */
+    public record Phase(double ratePerSecond, int durationSeconds) {
+        public Phase {
+            requireRange("rate_per_second", ratePerSecond, 0.1, 5_000_000);
+            requireRange("duration_seconds", durationSeconds, 1, MAX_DURATION_SECONDS);
+        }
+    }
+
+    /** Periodic surges whose extra taps go to {@code merchantCount} merchants. They preserve the mean rate. */
+    public record Bursts(int intervalMs, int durationMs, double rateMultiplier, int merchantCount) {
+        public Bursts {
+            requireRange("interval_ms", intervalMs, 1, Integer.MAX_VALUE);
+            requireRange("duration_ms", durationMs, 0, intervalMs);
+            requireRange("rate_multiplier", rateMultiplier, 1, 1_000);
+            requireRange("merchant_count", merchantCount, 1, Integer.MAX_VALUE);
+        }
+    }
+
+    /**
+     * Wallets or merchants and their popularity.
+     *
+     * @param skew the exponent of a power law over the ranks; 0 is uniform
+     * @param hottestShare the share of all taps that one member takes in addition
+     */
+    public record Population(int count, double skew, double hottestShare) {
+        public Population {
+            requireRange("count", count, 1, Integer.MAX_VALUE);
+            requireRange("skew", skew, 0, 3);
+            requireRange("hottest_share", hottestShare, 0, 0.9);
+        }
+    }
+
+    /** A uniform distribution with inclusive bounds. */
+    public record Range(int min, int max) {
+        public Range {
+            requireRange("min", min, 1, Integer.MAX_VALUE);
+            requireRange("max", max, min, Integer.MAX_VALUE - 1);
+        }
+    }
+
+    /** What a shopper does after a failed tap: with probability {@code ratio}, tap again with a new spend. */
+    public record Retries(double ratio, double otherGateRatio, int maxCount, int delayMs) {
+        public Retries {
+            requireRatio("ratio", ratio);
+            requireRatio("other_gate_ratio", otherGateRatio);
+            requireRange("max_count", maxCount, 0, 100);
+            requireRange("delay_ms", delayMs, 0, 60_000);
+        }
+    }
+
+    public TrafficSpec {
+        phases = List.copyOf(phases);
+        requireRange("the length of phases", phases.size(), 1, 1_000);
+        requireRange("warmup_seconds", warmupSeconds, 0, MAX_DURATION_SECONDS);
+        requireRange("inputs_per_spend.max", inputsPerSpend.max(), 1, MAX_INPUTS);
+        requireRange("amount.min", amount.min(), inputsPerSpend.max(), Integer.MAX_VALUE);
+        long maxLockAmount = Long.MAX_VALUE / 4 / wallets.count() / inputsPerSpend.max();
+        requireRange("lock_amount", lockAmount, amount.max(), maxLockAmount);
+        requireRange("lock_lifetime_ms", lockLifetimeMs, 1, Long.MAX_VALUE / 4);
+        requireRange("tap_timeout_ms", tapTimeoutMs, 1, 60_000);
+        requireRatio("top_up_ratio", topUpRatio);
+        requireRatio("wallet_to_wallet_ratio", walletToWalletRatio);
+        requireRatio("duplicate_ratio", duplicateRatio);
+        requireRatio("abort_ratio", abortRatio);
+        requireRatio("status_query_ratio", statusQueryRatio);
+        requireRange("load_threads", loadThreads, 0, 256);
+        requireRange("terminal_flush_interval_us", terminalFlushIntervalUs, 100, 100_000);
+    }
+
+    /** Returns the length of the measured interval. */
+    public int sumDurationSeconds() {
+        return phases.stream().mapToInt(Phase::durationSeconds).sum();
+    }
+
+    public double findMaxRatePerSecond() {
+        return phases.stream().mapToDouble(Phase::ratePerSecond).max().orElseThrow();
+    }
+}
