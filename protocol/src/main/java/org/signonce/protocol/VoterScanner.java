@@ -12,10 +12,6 @@ import org.signonce.protocol.crypto.Signature;
  * trees. It checks less than decoding does, so a bundle that it accepts may still fail to decode.
  */
 public final class VoterScanner {
-    private static final int BRANCH_TAG = 0;
-    private static final int PRUNED_TAG = 1;
-    private static final int LEAF_TAG = 2;
-
     private VoterScanner() {}
 
     /**
@@ -31,9 +27,9 @@ public final class VoterScanner {
             for (int unreadNodeCount = 1; unreadNodeCount > 0; unreadNodeCount--) {
                 int tag = reader.readByte();
                 switch (tag) {
-                    case BRANCH_TAG -> unreadNodeCount += 2;
-                    case PRUNED_TAG -> reader.skip(Hash.BYTES);
-                    case LEAF_TAG -> voterMasks[reader.readBoundedInt("spend index", spendCount - 1)] |= mask;
+                    case VoteTree.BRANCH_TAG -> unreadNodeCount += 2;
+                    case VoteTree.PRUNED_TAG -> reader.skip(Hash.BYTES);
+                    case VoteTree.LEAF_TAG -> voterMasks[reader.readBoundedInt("spend index", spendCount - 1)] |= mask;
                     default -> throw new DecodeException("vote tree tag %d is invalid".formatted(tag));
                 }
             }

@@ -16,6 +16,7 @@ import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.cluster.Deployment;
+import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
@@ -53,6 +54,8 @@ abstract class WalletSubcommand implements Callable<Integer> {
                     ExitCode.REFUSED,
                     exception.getCode().name().toLowerCase(Locale.ROOT),
                     String.valueOf(exception.getMessage()));
+        } catch (DecodeException exception) {
+            throw new CommandException(ExitCode.USAGE, "malformed", String.valueOf(exception.getMessage()));
         } catch (StorageException exception) {
             throw new CommandException(ExitCode.ERROR, "storage_error", String.valueOf(exception.getMessage()));
         }
