@@ -96,7 +96,7 @@ public final class LedgerNode implements Node {
                 new PartitionState.Setup(routing, partitionIndex, ledgerKey, config.indexBucketCount(), hashSeed),
                 config.snapshotIntervalBytes());
         partition = started;
-        SubmissionQueue submissions = new SubmissionQueue(environment, config.maxBacklogBytes());
+        SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());
         new SubmissionService(environment, started, submissions).register();
         new QueryService(environment, started, submissions).register();
         long claimWindowMillis =

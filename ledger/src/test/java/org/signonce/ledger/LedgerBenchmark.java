@@ -59,14 +59,15 @@ import org.signonce.runtime.tls.CertificateAuthority;
  * repair and a mass expiry. It is a program, not a test; journal/ledger-storage.md has the command.
  *
  * <p>Arguments: a new directory, the lock count, certificates per second, seconds, and the percentage of the traffic
- * that comes from one wallet.
+ * that comes from one wallet. {@code -DbundleSize=N} sets the certificates per submission, and {@code
+ * -DsettlementOnly=true} skips the later phases.
  */
 public final class LedgerBenchmark {
     private static final long INTERVAL_MILLIS = 5000;
     private static final long LOCK_AMOUNT = 1L << 32;
     private static final int OWNER_COUNT = 1 << 15;
     private static final int MAX_ACTIVE_LOCKS = 1 << 20;
-    private static final int BUNDLE_SIZE = 256;
+    private static final int BUNDLE_SIZE = Integer.getInteger("bundleSize", 256);
 
     private final TestNetwork keys = new TestNetwork(1);
     private final CertificateAuthority authority = CertificateAuthority.generate("ledger");
@@ -128,6 +129,9 @@ public final class LedgerBenchmark {
         long[] offsets = new long[activeLockIds.size()];
         for (int roundSeconds : List.of(10, seconds / 2, seconds / 2)) {
             settle(rate, roundSeconds, hotPercent, offsets);
+        }
+        if (Boolean.getBoolean("settlementOnly")) {
+            return;
         }
         primary.close();
         phase = new Phase();
@@ -321,9 +325,9 @@ public final class LedgerBenchmark {
 
         private static Map<String, Long> sampleCpuNanos() {
             return Thread.getAllStackTraces().keySet().stream()
-                    .filter(thread -> thread.getName().matches("(primary|mirror).*"))
+                    .filter(thread -> thread.getName().matches("(primary|mirror|ForkJoinPool-).*"))
                     .collect(Collectors.toMap(
-                            thread -> thread.getName().replaceAll("[-0-9]+$", ""),
+                            thread -> thread.getName().replaceAll("-[0-9]+", ""),
                             thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()),
                             Long::sum,
                             TreeMap::new));

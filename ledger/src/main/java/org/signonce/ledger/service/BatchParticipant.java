@@ -62,7 +62,7 @@ public final class BatchParticipant {
             closeResponder = responder;
         } else {
             closeResponder = responder;
-            submissions.add(() -> runReclaimsAndClose(height));
+            submissions.reserveTurn().accept(() -> runReclaimsAndClose(height));
         }
     }
 

@@ -3,12 +3,11 @@ package org.signonce.ledger.service;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.signonce.runtime.Environment;
 
 /**
- * Verifies submissions in parallel and applies them in arrival order. The end of a batch takes its place in the same
+ * Bounds the backlog, and restores the arrival order of submissions that are verified in parallel. The end of a batch takes its place in the same
  * order, so a certificate that arrived before it precedes that batch's reclaims at any backlog.
  */
 public final class SubmissionQueue {
@@ -22,14 +21,12 @@ public final class SubmissionQueue {
         private @Nullable Runnable action;
     }
 
-    private final Environment environment;
     private final long maxBacklogBytes;
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
     private final Long2LongOpenHashMap backlogBytesByConnection = new Long2LongOpenHashMap();
     private long backlogBytes;
 
-    public SubmissionQueue(Environment environment, long maxBacklogBytes) {
-        this.environment = environment;
+    public SubmissionQueue(long maxBacklogBytes) {
         this.maxBacklogBytes = maxBacklogBytes;
     }
 
@@ -55,18 +52,11 @@ public final class SubmissionQueue {
         };
     }
 
-    /** Runs {@code verification} on a worker, and the action that it returns after all earlier ones. */
-    void addVerified(Supplier<Runnable> verification) {
+    /** Takes the next position in the order. The action given to the result runs after all earlier ones. */
+    Consumer<Runnable> reserveTurn() {
         Slot slot = new Slot();
         slots.add(slot);
-        environment.offload(verification, action -> complete(slot, action));
-    }
-
-    /** Runs {@code action} after all earlier ones. */
-    void add(Runnable action) {
-        Slot slot = new Slot();
-        slots.add(slot);
-        complete(slot, action);
+        return action -> complete(slot, action);
     }
 
     private void complete(Slot slot, Runnable action) {

@@ -1,5 +1,6 @@
 package org.signonce.ledger.service;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.Iterator;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.Command;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.Decision;
@@ -17,15 +19,31 @@ import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.metrics.Histogram;
-import org.signonce.runtime.rpc.Caller;
-import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.rpc.Responder;
 
-/** Serves the methods that change state, and signs a receipt for each submission once it is committed. */
+/**
+ * Serves the methods that change state, and signs a receipt for each submission once it is committed.
+ *
+ * <p>No payment waits for a receipt, so certificate bundles are gathered into groups. A group shares one signature
+ * batch, one fsync on each node and one call to the mirror.
+ */
 public final class SubmissionService {
+    /** A group closes this long after the previous one, so the first bundle after a pause does not wait. */
+    private static final Duration GROUP_INTERVAL = Duration.ofMillis(10);
+
+    /** A group closes early at this size, about 500 certificates, which bounds the time that one worker needs. */
+    private static final int GROUP_BYTES = 100_000;
+
+    /** @param release frees the submission's share of the backlog */
+    private record Submission(byte[] bytes, Responder<Receipt> responder, Runnable release, long arrivalNanos) {}
+
+    private record Group(Consumer<Runnable> turn, List<Submission> submissions) {}
+
     private final Environment environment;
     private final Partition partition;
     private final SubmissionQueue queue;
@@ -34,11 +52,16 @@ public final class SubmissionService {
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
     private final Counter overloadCounter;
     private final Histogram receiptLatency;
+    private @Nullable Group openGroup;
+    private Cancellable groupTimer = () -> {};
+    private int openGroupBytes;
+    private long lastGroupNanos;
 
     public SubmissionService(Environment environment, Partition partition, SubmissionQueue queue) {
         this.environment = environment;
         this.partition = partition;
         this.queue = queue;
+        lastGroupNanos = environment.getMonotonicNanos();
         verifier = new SubmissionVerifier(
                 partition.getSetup().routing(), partition.getSetup().partition());
         networkId = partition.getParameters().networkId();
@@ -54,58 +77,109 @@ public final class SubmissionService {
     }
 
     public void register() {
-        Network network = environment.getNetwork();
-        network.register(LedgerMethods.SUBMIT_CERTIFICATES, (caller, submission, responder) -> {
-            Map<Integer, Committee> committeesById =
-                    partition.getView().getRegistry().getCommitteesById();
-            submit(caller, submission, responder, bytes -> verifier.verifyCertificates(bytes, committeesById));
-        });
-        network.register(
-                LedgerMethods.SUBMIT_OPERATIONS,
-                (caller, submission, responder) -> submit(caller, submission, responder, verifier::verifyOperations));
-        network.register(
-                LedgerMethods.SUBMIT_EVIDENCE,
-                (caller, submission, responder) -> submit(caller, submission, responder, verifier::verifyEvidence));
+        serve(LedgerMethods.SUBMIT_CERTIFICATES, this::addToGroup);
+        serve(LedgerMethods.SUBMIT_OPERATIONS, submission -> verifyAlone(submission, verifier::verifyOperations));
+        serve(LedgerMethods.SUBMIT_EVIDENCE, submission -> verifyAlone(submission, verifier::verifyEvidence));
     }
 
-    private void submit(
-            Caller caller,
-            byte[] submission,
-            Responder<Receipt> responder,
-            Function<byte[], SubmissionVerifier.Verified> verification) {
-        if (!partition.admit(responder)) {
-            return;
-        }
-        Runnable release = queue.tryReserve(caller.connectionId(), submission.length);
-        if (release == null) {
-            overloadCounter.increment();
-            responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
-            return;
-        }
-        long arrivalNanos = environment.getMonotonicNanos();
-        queue.addVerified(() -> {
-            try {
-                SubmissionVerifier.Verified verified = verification.apply(submission);
-                Hash submissionHash = Receipt.hashSubmission(networkId, submission);
-                return () -> apply(verified, decisions -> {
-                    release.run();
-                    receiptLatency.recordNanos(environment.getMonotonicNanos() - arrivalNanos);
-                    responder.respond(Receipt.sign(
-                            networkId,
-                            submissionHash,
-                            decisions,
-                            partition.getSetup().ledgerKey()));
-                });
-            } catch (DecodeException exception) {
-                return () -> {
-                    release.run();
-                    responder.fail(ErrorCode.MALFORMED, String.valueOf(exception.getMessage()));
-                };
+    private void serve(Method<byte[], Receipt> method, Consumer<Submission> onAdmitted) {
+        environment.getNetwork().register(method, (caller, bytes, responder) -> {
+            if (!partition.admit(responder)) {
+                return;
             }
+            Runnable release = queue.tryReserve(caller.connectionId(), bytes.length);
+            if (release == null) {
+                overloadCounter.increment();
+                responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
+                return;
+            }
+            onAdmitted.accept(new Submission(bytes, responder, release, environment.getMonotonicNanos()));
         });
     }
 
-    private void apply(SubmissionVerifier.Verified verified, Consumer<List<Decision>> onCommitted) {
+    private void verifyAlone(Submission submission, Function<byte[], SubmissionVerifier.Verified> verification) {
+        environment.offload(
+                () -> {
+                    try {
+                        return createApplyAction(submission, verification.apply(submission.bytes()));
+                    } catch (DecodeException exception) {
+                        return createRejectAction(submission, exception);
+                    }
+                },
+                queue.reserveTurn());
+    }
+
+    private void addToGroup(Submission submission) {
+        Group group = openGroup;
+        if (group == null) {
+            Group opened = new Group(queue.reserveTurn(), new ArrayList<>());
+            long delayNanos = lastGroupNanos + GROUP_INTERVAL.toNanos() - environment.getMonotonicNanos();
+            groupTimer = environment.schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> closeGroup(opened));
+            openGroup = opened;
+            openGroupBytes = 0;
+            group = opened;
+        }
+        group.submissions().add(submission);
+        openGroupBytes += submission.bytes().length;
+        if (openGroupBytes >= GROUP_BYTES) {
+            groupTimer.cancel();
+            closeGroup(group);
+        }
+    }
+
+    private void closeGroup(Group group) {
+        openGroup = null;
+        lastGroupNanos = environment.getMonotonicNanos();
+        Map<Integer, Committee> committeesById =
+                partition.getView().getRegistry().getCommitteesById();
+        environment.offload(() -> verifyGroup(group.submissions(), committeesById), group.turn());
+    }
+
+    /** Runs on a worker thread, and returns what the event loop has to do. */
+    private Runnable verifyGroup(List<Submission> submissions, Map<Integer, Committee> committeesById) {
+        List<Runnable> actions = new ArrayList<>();
+        List<Submission> wellFormed = new ArrayList<>();
+        List<SubmissionVerifier.Bundle> bundles = new ArrayList<>();
+        for (Submission submission : submissions) {
+            try {
+                bundles.add(verifier.decodeBundle(submission.bytes()));
+                wellFormed.add(submission);
+            } catch (DecodeException exception) {
+                actions.add(createRejectAction(submission, exception));
+            }
+        }
+        Iterator<SubmissionVerifier.Verified> results =
+                verifier.verifyBundles(bundles, committeesById).iterator();
+        wellFormed.forEach(submission -> actions.add(createApplyAction(submission, results.next())));
+        return () -> actions.forEach(Runnable::run);
+    }
+
+    private static Runnable createRejectAction(Submission submission, DecodeException exception) {
+        return () -> {
+            submission.release().run();
+            submission.responder().fail(ErrorCode.MALFORMED, String.valueOf(exception.getMessage()));
+        };
+    }
+
+    private Runnable createApplyAction(Submission submission, SubmissionVerifier.Verified verified) {
+        Hash submissionHash = Receipt.hashSubmission(networkId, submission.bytes());
+        return () -> {
+            List<Decision> decisions = decide(verified);
+            partition.getLog().awaitCommitted(() -> {
+                submission.release().run();
+                receiptLatency.recordNanos(environment.getMonotonicNanos() - submission.arrivalNanos());
+                submission
+                        .responder()
+                        .respond(Receipt.sign(
+                                networkId,
+                                submissionHash,
+                                decisions,
+                                partition.getSetup().ledgerKey()));
+            });
+        };
+    }
+
+    private List<Decision> decide(SubmissionVerifier.Verified verified) {
         Command command = verified.command();
         Iterator<Decision> applied = (command == null ? List.<Decision>of() : partition.execute(command)).iterator();
         long openHeight = partition.getState().getClosedHeight() + 1;
@@ -116,7 +190,7 @@ public final class SubmissionService {
                     .computeIfAbsent(decisions.getLast().outcome(), this::createDecisionCounter)
                     .increment();
         }
-        partition.getLog().awaitCommitted(() -> onCommitted.accept(decisions));
+        return decisions;
     }
 
     private Counter createDecisionCounter(Outcome outcome) {

@@ -1,6 +1,7 @@
 package org.signonce.ledger.service;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,8 @@ final class SubmissionVerifier {
      */
     record Verified(@Nullable Command command, @Nullable Outcome[] refusals) {}
 
+    record Bundle(byte[] encoded, List<Certificate> certificates) {}
+
     private final LedgerRouting routing;
     private final int partition;
     private final NetworkId networkId;
@@ -39,10 +42,31 @@ final class SubmissionVerifier {
         validator = new SpendValidator(routing.directory().parameters());
     }
 
-    Verified verifyCertificates(byte[] submission, Map<Integer, Committee> committeesById) {
-        List<Certificate> certificates =
-                CertificateBundle.CODEC.decode(networkId, submission).certificates();
+    /** Verifies the signatures of all {@code bundles} in one batch, and returns one result per bundle. */
+    List<Verified> verifyBundles(List<Bundle> bundles, Map<Integer, Committee> committeesById) {
+        List<Certificate> certificates = bundles.stream()
+                .flatMap(bundle -> bundle.certificates().stream())
+                .toList();
         @Nullable RefusalCode[] codes = validator.validateCertificates(certificates, committeesById::get);
+        List<Verified> results = new ArrayList<>();
+        int start = 0;
+        for (Bundle bundle : bundles) {
+            int end = start + bundle.certificates().size();
+            results.add(createSettlement(bundle, Arrays.copyOfRange(codes, start, end), committeesById));
+            start = end;
+        }
+        return results;
+    }
+
+    Bundle decodeBundle(byte[] submission) {
+        return new Bundle(
+                submission,
+                CertificateBundle.CODEC.decode(networkId, submission).certificates());
+    }
+
+    private Verified createSettlement(
+            Bundle bundle, @Nullable RefusalCode[] codes, Map<Integer, Committee> committeesById) {
+        List<Certificate> certificates = bundle.certificates();
         @Nullable Outcome[] refusals = new Outcome[codes.length];
         int[] voterMasks = new int[codes.length];
         for (int index = 0; index < codes.length; index++) {
@@ -61,7 +85,7 @@ final class SubmissionVerifier {
         }
         List<SignedSpend> spends =
                 certificates.stream().map(Certificate::signedSpend).toList();
-        return new Verified(new Command.SettleCertificates(submission, spends, voterMasks), refusals);
+        return new Verified(new Command.SettleCertificates(bundle.encoded(), spends, voterMasks), refusals);
     }
 
     Verified verifyOperations(byte[] submission) {
