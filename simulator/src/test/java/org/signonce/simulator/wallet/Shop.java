@@ -1,0 +1,183 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.signonce.client.Futures;
+import org.signonce.client.Invoice;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.terminal.TapResult;
+import org.signonce.client.terminal.TerminalConfig;
+import org.signonce.client.terminal.TerminalHost;
+import org.signonce.client.terminal.TerminalObserver;
+import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.WalletAgent;
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+import org.signonce.simulator.network.BlockingLedger;
+import org.signonce.simulator.network.Scenario;
+import org.signonce.simulator.network.Servers;
+import org.signonce.simulator.network.Testbed;
+
+/** A whole simulated network with one merchant's terminal, and wallets on their own machines. */
+final class Shop {
+    static final Duration TAP_TIMEOUT = Duration.ofMillis(300);
+    static final long LONG_LIFETIME_MILLIS = 3_600_000;
+    static final WalletConfig MANUAL = WalletConfig.DEFAULT.withAutomaticMaintenance(false);
+
+    final Testbed testbed;
+    final Simulation simulation;
+    final BlockingLedger ledger;
+    final GatewayCredential credential;
+    final SimulatedMachine terminalMachine;
+    TerminalHost terminal;
+
+    /** One wallet on one machine. */
+    final class Device {
+        final SigningKey key;
+        final SimulatedMachine machine =
+                simulation.addClientMachine("wallet-" + simulation.getMachines().size());
+        private final WalletConfig config;
+        WalletAgent wallet;
+
+        private Device(SigningKey key, WalletConfig config) {
+            this.key = key;
+            this.config = config;
+            restartAfterPowerLoss();
+        }
+
+        void restartAfterPowerLoss() {
+            machine.losePower();
+            wallet = WalletAgent.open(machine.boot(), testbed.directory, key, config);
+        }
+
+        /** Creates one lock per amount and waits until all are spendable. */
+        Device fundLocks(long... amounts) {
+            for (long amount : amounts) {
+                ledger.issueFunds(key.getPublicKey(), amount);
+                await(wallet.fund(amount));
+            }
+            awaitBalance(balance -> balance.pending() == 0, Duration.ofSeconds(5));
+            return this;
+        }
+
+        Balance awaitBalance(Predicate<Balance> condition, Duration timeout) {
+            long deadlineNanos = simulation.getNowNanos() + timeout.toNanos();
+            Balance balance = await(wallet.refresh());
+            while (!condition.test(balance) && simulation.getNowNanos() < deadlineNanos) {
+                simulation.runFor(Duration.ofMillis(250));
+                balance = await(wallet.refresh());
+            }
+            assertThat(balance).matches(condition);
+            return balance;
+        }
+
+        /** Signs a payment that no terminal will ever submit. */
+        Payment signUnusedPayment(long amount) {
+            return await(wallet.pay(beginTap(amount).getInvoice()));
+        }
+
+        Payment payAccepted(long amount) {
+            Tap tap = beginTap(amount);
+            Payment payment = await(wallet.pay(tap.getInvoice()));
+            assertThat(submit(tap, payment).status()).isEqualTo(TapResult.Status.ACCEPTED);
+            return payment;
+        }
+
+        /** Cheats: signs the inputs of {@code earlier} again and submits them. */
+        TapResult spendAgain(Payment earlier) {
+            Tap tap = beginTap(earlier.spend().amount());
+            Invoice invoice = tap.getInvoice();
+            Spend spend = new Spend(
+                    testbed.networkId,
+                    key.getPublicKey(),
+                    earlier.spend().committeeId(),
+                    earlier.spend().inputs(),
+                    new Payee.Account(invoice.merchant()),
+                    invoice.paymentId());
+            return submit(tap, new Payment(spend.sign(key), earlier.locks()));
+        }
+    }
+
+    Shop(long seed) {
+        this(seed, Scenario.createScripted(1, Scenario.Behaviour.HONEST, LONG_LIFETIME_MILLIS));
+    }
+
+    Shop(long seed, Scenario scenario) {
+        testbed = new Testbed(seed, _ -> scenario);
+        simulation = testbed.simulation;
+        new Servers(testbed).start();
+        ledger = new BlockingLedger(testbed);
+        SigningKey merchantKey = SigningKey.generate(testbed.random);
+        ledger.submitOperation(
+                new Operation.RegisterReversalKey(
+                        testbed.acquirerSecrets.reversalKey().getPublicKey()),
+                merchantKey);
+        credential = new TokenAuthority(testbed.acquirerSecrets.tokenSecret())
+                .issueTerminalCredential(merchantKey.getPublicKey(), 1);
+        terminalMachine = simulation.addClientMachine("terminal");
+        restartTerminalAfterPowerLoss();
+    }
+
+    Device createWallet(WalletConfig config) {
+        return new Device(SigningKey.generate(testbed.random), config);
+    }
+
+    Device restoreWallet(SigningKey key, WalletConfig config) {
+        return new Device(key, config);
+    }
+
+    void restartTerminalAfterPowerLoss() {
+        terminalMachine.losePower();
+        terminal = TerminalHost.open(
+                terminalMachine.boot(),
+                testbed.directory,
+                TerminalConfig.DEFAULT,
+                (_, _) -> credential,
+                TerminalObserver.NONE);
+    }
+
+    Tap beginTap(long amount) {
+        return terminal.beginTap(credential, amount);
+    }
+
+    TapResult submit(Tap tap, Payment payment) {
+        return simulation.await(callback -> terminal.submit(tap, payment, TAP_TIMEOUT, callback));
+    }
+
+    long getMerchantBalance() {
+        return ledger.getAccount(credential.merchant()).balance();
+    }
+
+    void runBatches(int batchCount) {
+        simulation.runFor(Duration.ofMillis(batchCount * Scenario.BATCH_INTERVAL_MILLIS));
+    }
+
+    /** Cuts every node of these organizations off from the rest until the network is healed. */
+    void isolate(String... organizations) {
+        List<Endpoint> endpoints = simulation.getMachines().keySet().stream()
+                .filter(endpoint -> List.of(organizations).contains(endpoint.organization()))
+                .toList();
+        simulation.getNetwork().isolate(endpoints);
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        simulation.runUntil(future::isDone, Duration.ofMinutes(2));
+        if (future.isCompletedExceptionally()) {
+            throw (RuntimeException) Futures.unwrap(future.exceptionNow());
+        }
+        return future.resultNow();
+    }
+}

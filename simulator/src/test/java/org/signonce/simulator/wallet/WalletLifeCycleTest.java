@@ -1,0 +1,162 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.simulator.network.Scenario;
+import org.signonce.simulator.network.Scenario.Behaviour;
+
+/** Renewal, reclaim, restore and the reaction to an equivocating operator. */
+class WalletLifeCycleTest {
+    private static final long SHORT_LIFETIME_MILLIS = 65_000;
+
+    @Test
+    void renewsThroughSeveralLifetimesWithHalfOfItsFundsAlwaysSpendable() {
+        Shop shop = new Shop(1, Scenario.createScripted(1, Behaviour.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop.Device device = shop.createWallet(WalletConfig.DEFAULT).fundLocks(10_000);
+        long remainingAmount = 10_000;
+        for (int step = 0; step < 400; step++) {
+            assertThat(device.wallet.getBalance().spendable()).isGreaterThan(remainingAmount * 49 / 100);
+            device.payAccepted(1);
+            remainingAmount--;
+            shop.simulation.runFor(Duration.ofMillis(300));
+        }
+
+        Balance balance = device.awaitBalance(current -> current.pending() == 0, Duration.ofSeconds(10));
+        assertThat(balance.spendable()).isEqualTo(remainingAmount);
+        assertThat(balance.locks()).hasSizeLessThan(6);
+    }
+
+    @Test
+    void reclaimsByItselfALockThatExpiredWhileNoQuorumWasReachable() {
+        Shop shop = new Shop(1, Scenario.createScripted(1, Behaviour.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop.Device device = shop.createWallet(WalletConfig.DEFAULT).fundLocks(1_000);
+        device.payAccepted(100);
+        shop.isolate("operator-0", "operator-1", "operator-2");
+        shop.simulation.runFor(Duration.ofMillis(SHORT_LIFETIME_MILLIS + 15_000));
+
+        assertThat(device.wallet.getBalance()).isEqualTo(new Balance(0, 0, 0, 0, 900, List.of()));
+    }
+
+    @Test
+    void queuedReclaimLeavesTheLockSpendableAndRunsWhileTheWalletIsOff() {
+        Shop shop = new Shop(1, Scenario.createScripted(1, Behaviour.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.await(device.wallet.reclaim());
+        device.payAccepted(100);
+        device.machine.losePower();
+
+        shop.simulation.runFor(Duration.ofMillis(SHORT_LIFETIME_MILLIS - 5_000));
+        assertThat(shop.ledger.getAccount(device.key.getPublicKey()).balance()).isZero();
+        shop.runBatches(6);
+        assertThat(shop.ledger.getAccount(device.key.getPublicKey()).balance()).isEqualTo(900);
+    }
+
+    /** Operator 0 reports offset 0 or the maximum, by seed. The last payment is known to the guarantors alone. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void restoresFromItsKeyDespiteALyingGuarantor(long seed) {
+        Shop shop = new Shop(seed, Scenario.createScripted(2, Behaviour.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS));
+        Shop.Device lost =
+                shop.createWallet(Shop.MANUAL.withPreferredCommitteeId(0)).fundLocks(1_000);
+        lost.payAccepted(100);
+        lost.signUnusedPayment(50);
+        lost.payAccepted(100);
+        shop.runBatches(1);
+        var submissionLoss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.source().organization().equals("acquirer")
+                        && message.destination().organization().equals("ledger"));
+        lost.payAccepted(200);
+        lost.machine.losePower();
+
+        Shop.Device restored = shop.restoreWallet(lost.key, WalletConfig.DEFAULT);
+        assertThat(shop.await(restored.wallet.refresh()).spendable()).isEqualTo(550);
+        assertThat(restored.payAccepted(10).spend().inputs())
+                .extracting(Input::offset)
+                .containsExactly(450L);
+        submissionLoss.cancel();
+        shop.runBatches(20);
+        assertThat(restored.wallet.getBalance())
+                .extracting("spendable", "account", "awaitingReclaim")
+                .containsExactly(540L, 50L, 0L);
+        assertThat(shop.getMerchantBalance()).isEqualTo(410);
+    }
+
+    @Test
+    void restoredLockStaysPendingUntilAQuorumReportsItsOffset() {
+        Shop shop = new Shop(1);
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+        shop.isolate("operator-0", "operator-1", "operator-2");
+
+        assertThat(shop.await(restored.wallet.refresh()))
+                .extracting("spendable", "pending")
+                .containsExactly(0L, 1_000L);
+        shop.simulation.getNetwork().heal();
+        restored.awaitBalance(balance -> balance.spendable() == 1_000, Duration.ofSeconds(10));
+    }
+
+    /** The first certificate has left the watchtowers' index, so the evidence needs the ledger's copy. */
+    @Test
+    void movesToAHealthyCommitteeAfterAVoteAgainstALongSettledCertificateConvictsAnOperator() {
+        Shop shop = new Shop(1, Scenario.createScripted(2, Behaviour.EQUIVOCATING, 400_000));
+        WalletConfig config = WalletConfig.DEFAULT.withPreferredCommitteeId(0);
+        Shop.Device honest = shop.createWallet(config).fundLocks(1_000);
+        Shop.Device cheat =
+                shop.createWallet(config.withAutomaticMaintenance(false)).fundLocks(1_000);
+        List<Evidence> feed = new ArrayList<>();
+        new WatchtowerClient(shop.simulation.addClientMachine("subscriber").boot(), shop.testbed.directory)
+                .subscribeToEvidence(feed::add);
+        shop.isolate("operator-3", "operator-4");
+        Payment settled = cheat.payAccepted(100);
+        shop.simulation.getNetwork().heal();
+        shop.runBatches(30);
+
+        // Operator 0 votes, and operators 1 and 2 refuse.
+        shop.isolate("operator-3", "operator-4");
+        assertThat(cheat.spendAgain(settled).isAccepted()).isFalse();
+        shop.simulation.runUntil(() -> !feed.isEmpty(), Duration.ofSeconds(5));
+        assertThat(feed)
+                .extracting(Evidence::operator)
+                .containsExactly(shop.testbed.operatorKeys.getFirst().getPublicKey());
+        shop.simulation.getNetwork().heal();
+
+        for (int step = 0; step < 100; step++) {
+            assertThat(honest.wallet.getBalance().spendable()).isGreaterThanOrEqualTo(500);
+            shop.simulation.runFor(Duration.ofMillis(300));
+        }
+        assertThat(honest.wallet.getBalance().locks())
+                .extracting(Balance.LockSummary::committeeId)
+                .containsOnly(1);
+        assertThat(honest.payAccepted(1_000).spend().committeeId()).isEqualTo(1);
+    }
+
+    @Test
+    void rangeThatAnotherDeviceSpentIsRefusedAndTheWalletContinuesAfterIt() {
+        Shop shop = new Shop(1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device copy = shop.restoreWallet(device.key, Shop.MANUAL);
+        shop.await(copy.wallet.refresh());
+        copy.payAccepted(300);
+
+        var tap = shop.beginTap(100);
+        assertThat(shop.submit(tap, shop.await(device.wallet.pay(tap.getInvoice())))
+                        .refusal())
+                .isEqualTo(RefusalCode.CONFLICT);
+        assertThat(shop.await(device.wallet.refresh()).spendable()).isEqualTo(700);
+        device.payAccepted(700);
+    }
+}
