@@ -1,6 +1,9 @@
 package org.signonce.testkit.adversary;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.signonce.testkit.scenario.Scenario;
 import org.signonce.testkit.workload.Workload;
 
@@ -9,6 +12,24 @@ public final class Adversaries {
     private Adversaries() {}
 
     public static List<Scenario> createScenarios(Workload workload) {
-        return List.of();
+        CheatingSpec cheating = workload.cheating();
+        List<Scenario> scenarios = Stream.of(
+                        new ConflictProbeScenario(cheating.conflictProbes()),
+                        new RaceScenario(cheating.races()),
+                        new InvalidSpendScenario(cheating.invalidSpends()),
+                        new ReplayScenario(cheating.replays()),
+                        new WithholdingScenario(cheating.withheldCertificates()),
+                        new DoubleSpendScenario(cheating.doubleSpends()),
+                        new FallbackScenario(cheating.fallback()))
+                .filter(PeriodicScenario::isEnabled)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (!workload.operators().isEmpty()) {
+            scenarios.add(new DishonestOperators(
+                    workload.operators(), workload.topology().operators()));
+        }
+        if (!scenarios.isEmpty()) {
+            scenarios.add(new EvidenceSubscriber());
+        }
+        return scenarios;
     }
 }

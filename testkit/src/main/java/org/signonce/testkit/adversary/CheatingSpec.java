@@ -1,11 +1,121 @@
 package org.signonce.testkit.adversary;
 
+import static org.signonce.testkit.workload.Parameters.requireRange;
+import static org.signonce.testkit.workload.Parameters.requireRatio;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.signonce.runtime.config.Json;
 
-/** The {@code cheating} section of a workload. */
-public record CheatingSpec() {
+/** The {@code cheating} section of a workload; docs/adversaries.md describes every key. A rate of 0 turns one off. */
+public record CheatingSpec(
+        Probes conflictProbes,
+        Races races,
+        Rate invalidSpends,
+        Rate replays,
+        Withholding withheldCertificates,
+        DoubleSpends doubleSpends,
+        Fallback fallback) {
+    private static final long MAX_DELAY_MS = 3_600_000;
+
+    private static final CheatingSpec DEFAULT = new CheatingSpec(
+            new Probes(0, /* delayMs= */ 15_000),
+            new Races(
+                    0,
+                    List.of(List.of(2, 2, 1), List.of(3, 2), List.of()),
+                    /* multiInputRatio= */ 0.2,
+                    /* wholeLockRatio= */ 0.1,
+                    /* followUpRatio= */ 0.05),
+            new Rate(0),
+            new Rate(0),
+            new Withholding(0, /* maxDelayMs= */ 10_000),
+            new DoubleSpends(0, List.of(Delivery.values()), /* claimTimeoutMs= */ 0),
+            new Fallback(0, /* leadBatches= */ 10, /* massExpiryLockCount= */ 0));
+
+    /** Attempts per second, summed over all workers. */
+    public record Rate(double ratePerSecond) {
+        public Rate {
+            requireRate(ratePerSecond);
+        }
+    }
+
+    /** Spends that every guarantor signs, and whose inputs are probed {@code delayMs} later and after each fault. */
+    public record Probes(double ratePerSecond, long delayMs) {
+        public Probes {
+            requireRate(ratePerSecond);
+            requireRange("delay_ms", delayMs, 0, MAX_DELAY_MS);
+        }
+    }
+
+    /** @param splits how many guarantors get each contender first; an empty split is a race of two gates */
+    public record Races(
+            double ratePerSecond,
+            List<List<Integer>> splits,
+            double multiInputRatio,
+            double wholeLockRatio,
+            double followUpRatio) {
+        public Races {
+            requireRate(ratePerSecond);
+            requireRange("the length of splits", splits.size(), 1, 1_000);
+            for (List<Integer> split : splits) {
+                if (split.size() == 1 || split.stream().anyMatch(count -> count < 1)) {
+                    throw new IllegalArgumentException(
+                            "a split needs no counts, or two or more positive ones, got " + split);
+                }
+            }
+            requireRatio("multi_input_ratio", multiInputRatio);
+            requireRatio("whole_lock_ratio", wholeLockRatio);
+            requireRatio("follow_up_ratio", followUpRatio);
+        }
+    }
+
+    public record Withholding(double ratePerSecond, long maxDelayMs) {
+        public Withholding {
+            requireRate(ratePerSecond);
+            requireRange("max_delay_ms", maxDelayMs, 0, MAX_DELAY_MS);
+        }
+    }
+
+    /** Where a colluding owner shows its two conflicting spends. */
+    public enum Delivery {
+        /** At two different gateways at once. */
+        GATEWAYS,
+        /** Both straight to the ledger. */
+        LEDGER,
+        /** The first straight to the ledger, and the second at a gateway two confirmed batches later. */
+        SETTLED_FIRST,
+        /** The first at a gateway; the second is aborted at a gate, and its certificate goes to the ledger. */
+        REVERSED_SECOND
+    }
+
+    /** @param claimTimeoutMs how long the run waits at its end for bonds to pay the claims */
+    public record DoubleSpends(double ratePerSecond, List<Delivery> deliveries, long claimTimeoutMs) {
+        public DoubleSpends {
+            requireRate(ratePerSecond);
+            requireRange("the length of deliveries", deliveries.size(), 1, 1_000);
+            requireRange("claim_timeout_ms", claimTimeoutMs, 0, MAX_DELAY_MS);
+        }
+    }
+
+    /**
+     * Groups of locks that expire during the run.
+     *
+     * @param leadBatches the batches between the funding of a group and the start of its accept margin
+     * @param massExpiryLockCount additional locks that expire together with the first group
+     */
+    public record Fallback(double ratePerSecond, int leadBatches, int massExpiryLockCount) {
+        public Fallback {
+            requireRange("rate_per_second", ratePerSecond, 0, 100.0);
+            requireRange("lead_batches", leadBatches, 1, 10_000);
+            requireRange("mass_expiry_lock_count", massExpiryLockCount, 0, 10_000_000);
+        }
+    }
+
     public static CheatingSpec parse(String sourceName, JsonNode section) {
-        return Json.convert(sourceName, section, CheatingSpec.class);
+        return Json.applyOverrides(sourceName, DEFAULT, section, CheatingSpec.class);
+    }
+
+    private static void requireRate(double ratePerSecond) {
+        requireRange("rate_per_second", ratePerSecond, 0, 100_000.0);
     }
 }

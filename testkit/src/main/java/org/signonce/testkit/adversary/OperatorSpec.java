@@ -1,4 +1,36 @@
 package org.signonce.testkit.adversary;
 
-/** One entry of a workload's {@code operators} section. */
-public record OperatorSpec() {}
+import static org.signonce.testkit.workload.Parameters.requireRange;
+
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+
+/**
+ * One entry of a workload's "operators" section: every node of this operator misbehaves.
+ *
+ * @param operator the operator's index
+ * @param delayMs how long a slow operator holds each answer
+ * @param bond the amount that the run posts as the operator's bond
+ */
+public record OperatorSpec(int operator, Behavior behavior, long delayMs, long bond) {
+    public enum Behavior {
+        SLOW,
+        SILENT,
+        INVALID_VOTES,
+        FALSE_REFUSALS,
+        EQUIVOCATING
+    }
+
+    public OperatorSpec {
+        requireRange("operator", operator, 0, Integer.MAX_VALUE);
+        if (behavior == null) {
+            throw new IllegalArgumentException("behavior is required");
+        }
+        requireRange("delay_ms", delayMs, behavior == Behavior.SLOW ? 1 : 0, 60_000);
+        requireRange("bond", bond, 0, 1L << 50);
+    }
+
+    PublicKey getOperatorKey(NetworkDirectory directory) {
+        return directory.operators().get(operator).key();
+    }
+}

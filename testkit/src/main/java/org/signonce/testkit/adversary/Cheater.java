@@ -1,0 +1,173 @@
+package org.signonce.testkit.adversary;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.random.RandomGenerator;
+import org.signonce.checker.history.HistoryWriter;
+import org.signonce.checker.history.SenderKind;
+import org.signonce.client.terminal.TapResult;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.load.WalletKeys;
+
+/** The connections, history and counters of one scenario. Its methods block, and are thread-safe. */
+final class Cheater {
+    private final RunContext context;
+    private final String name;
+    private final HistoryWriter history;
+    private final VoteCollector voteCollector;
+    private final CheaterGate gate;
+    private final ProductionEnvironment environment;
+    private final RandomGenerator random;
+    private volatile boolean isMeasuring;
+
+    Cheater(RunContext context, String name) {
+        this.context = context;
+        this.name = name;
+        this.history = context.createHistoryWriter(name);
+        this.environment = context.createEnvironment(name);
+        this.voteCollector = new VoteCollector(environment, context.getDirectory(), history);
+        this.gate = new CheaterGate(environment, context, history);
+        this.random = new Random(Objects.hash(
+                context.getWorkload().seed(), name, context.getShare().index()));
+    }
+
+    RunContext getContext() {
+        return context;
+    }
+
+    ProductionEnvironment getEnvironment() {
+        return environment;
+    }
+
+    HistoryWriter getHistory() {
+        return history;
+    }
+
+    VoteCollector getVoteCollector() {
+        return voteCollector;
+    }
+
+    CheaterGate getGate() {
+        return gate;
+    }
+
+    RandomGenerator getRandom() {
+        return random;
+    }
+
+    NetworkParameters getParameters() {
+        return context.getDirectory().parameters();
+    }
+
+    Committee getCommittee(int committeeId) {
+        return context.getDirectory().findCommittee(committeeId).orElseThrow();
+    }
+
+    /** Returns the mask of the members that the workload runs with one of {@code behaviors}. */
+    int getBehaviorMask(Committee committee, OperatorSpec.Behavior... behaviors) {
+        int mask = 0;
+        for (OperatorSpec spec : context.getWorkload().operators()) {
+            int memberIndex = committee.operators().indexOf(spec.getOperatorKey(context.getDirectory()));
+            if (memberIndex >= 0 && List.of(behaviors).contains(spec.behavior())) {
+                mask |= 1 << memberIndex;
+            }
+        }
+        return mask;
+    }
+
+    /** Returns the mask of the members that follow the protocol. */
+    int getHonestMask(int committeeId) {
+        Committee committee = getCommittee(committeeId);
+        return (int) ((1L << committee.size()) - 1) & ~getBehaviorMask(committee, OperatorSpec.Behavior.values());
+    }
+
+    /** Returns the mask of the members that give a valid vote in time for a spend without a conflict. */
+    int getResponsiveMask(int committeeId) {
+        return getHonestMask(committeeId)
+                | getBehaviorMask(getCommittee(committeeId), OperatorSpec.Behavior.EQUIVOCATING);
+    }
+
+    /** Creates owners in this worker's key range; {@code purpose} separates the key sets of one scenario. */
+    WalletKeys createOwnerKeys(String purpose, int count) {
+        NetworkId networkId = getParameters().networkId();
+        ByteWriter secret = new ByteWriter().writeString(name + "/" + purpose).writeLong(System.nanoTime());
+        return new WalletKeys(
+                networkId, networkId.hash(new Domain("bench/cheater"), secret), context.getKeyRange(), count);
+    }
+
+    /** Signs a new payment of {@code coins} to the merchant, to be sent to the members in {@code askedMask}. */
+    Ballot createBallot(Coins coins, int askedMask) {
+        return new Ballot(gate.signPayment(coins), getCommittee(coins.getCommitteeId()), askedMask);
+    }
+
+    Ballot createResponsiveBallot(Payment payment) {
+        int committeeId = payment.spend().committeeId();
+        return new Ballot(payment, getCommittee(committeeId), getResponsiveMask(committeeId));
+    }
+
+    /** Pays honestly from coins that the attack must have left usable. */
+    void payFollowUp(Coins coins) throws InterruptedException {
+        TapResult result = gate.runTap(gate.beginPurchase(coins), SenderKind.HONEST);
+        addCount(name + ".follow_up." + result.status().name().toLowerCase(Locale.ROOT), 1);
+    }
+
+    boolean isMeasuring() {
+        return isMeasuring;
+    }
+
+    void beginMeasuring() {
+        isMeasuring = true;
+    }
+
+    /** Counts only from the start of the measured interval. */
+    void addCount(String counterName, long value) {
+        if (isMeasuring) {
+            context.getCounters().add(counterName, value);
+        }
+    }
+
+    /** Submits the votes as they are, quorum or not, and records what the ledger was shown and what it decided. */
+    List<Decision> submitToLedger(List<Ballot> ballots) throws InterruptedException {
+        long sendTimeMs = System.currentTimeMillis();
+        List<Certificate> certificates =
+                ballots.stream().map(Ballot::toCertificate).toList();
+        List<Decision> decisions = certificates.isEmpty()
+                ? List.of()
+                : context.getLedger().runCall((ledger, callback) -> ledger.submitCertificates(certificates, callback));
+        // A stalled ledger has seen nothing before it answers, so a late answer moves the time of showing.
+        long shownTimeMs = Math.max(sendTimeMs, System.currentTimeMillis() - 1_000);
+        for (int index = 0; index < ballots.size(); index++) {
+            Ballot ballot = ballots.get(index);
+            Decision decision = decisions.get(index);
+            byte[] spend = ballot.getPayment().spend().encode();
+            if (ballot.hasQuorum() && !decision.outcome().isRefusal()) {
+                history.recordCertificate(spend, ballot.getVoterMask(), shownTimeMs);
+            }
+            history.recordSpendReceipt(
+                    spend, decision.height(), decision.outcome().isRefusal());
+            addCount(name + ".ledger." + decision.outcome().getExternalName(), 1);
+        }
+        return decisions;
+    }
+
+    static <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("a call of a cheating sender did not complete", e);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package org.signonce.testkit.adversary;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.signonce.checker.history.HistoryWriter;
+import org.signonce.checker.history.SenderKind;
+import org.signonce.checker.history.TapOutcome;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.terminal.TapResult;
+import org.signonce.client.terminal.TerminalConfig;
+import org.signonce.client.terminal.TerminalHost;
+import org.signonce.client.terminal.TerminalObserver;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.RefundRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.testkit.bench.RunContext;
+
+/** The honest terminals at which a scenario's owners pay, and direct access to their gateways. Thread-safe. */
+final class CheaterGate implements TerminalObserver {
+    /** Above the terminal IDs of the honest traffic. */
+    private static final long TERMINAL_ID = 1L << 40;
+
+    private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(5);
+    private static final long REVERSAL_DRAIN_TIMEOUT_SECONDS = 180;
+
+    /** A terminal's invoice and the payment that answers it. */
+    record Purchase(Tap tap, Payment payment) {}
+
+    private final ProductionEnvironment environment;
+    private final RunContext context;
+    private final HistoryWriter history;
+    private final GatewayCredential credential;
+    private final Duration tapTimeout;
+    private final TerminalHost terminals;
+    private final GatewayClient gatewayClient;
+
+    CheaterGate(ProductionEnvironment environment, RunContext context, HistoryWriter history) {
+        this.environment = environment;
+        this.context = context;
+        this.history = history;
+        this.credential = context.getMerchants().issueTerminalCredential(0, TERMINAL_ID);
+        this.tapTimeout = Duration.ofMillis(context.getWorkload().traffic().tapTimeoutMs());
+        this.gatewayClient = new GatewayClient(environment);
+        this.terminals = environment.callOnLoop(() -> {
+            return TerminalHost.open(environment, context.getDirectory(), TerminalConfig.DEFAULT, (_, _) -> null, this);
+        });
+    }
+
+    GatewayCredential getCredential() {
+        return credential;
+    }
+
+    /** Returns the credential of a second terminal of the merchant at {@code merchantIndex}. */
+    GatewayCredential issueOtherCredential(int merchantIndex) {
+        return context.getMerchants().issueTerminalCredential(merchantIndex, TERMINAL_ID + 1);
+    }
+
+    List<Purchase> beginPurchases(List<Coins> coinsList) throws InterruptedException {
+        List<Tap> taps = Cheater.awaitResult(environment.submit(onComplete -> onComplete.accept(coinsList.stream()
+                .map(coins -> terminals.beginTap(credential, coins.sumAmount()))
+                .toList())));
+        return IntStream.range(0, taps.size())
+                .mapToObj(index -> {
+                    Tap tap = taps.get(index);
+                    return new Purchase(
+                            tap,
+                            coinsList
+                                    .get(index)
+                                    .signPayment(getPayee(), tap.getInvoice().paymentId()));
+                })
+                .toList();
+    }
+
+    Purchase beginPurchase(Coins coins) throws InterruptedException {
+        return beginPurchases(List.of(coins)).getFirst();
+    }
+
+    /** Signs a payment to the merchant for which no terminal waits. */
+    Payment signPayment(Coins coins) {
+        return coins.signPayment(getPayee(), PaymentId.createRandom(TERMINAL_ID, ThreadLocalRandom.current()));
+    }
+
+    /** Taps at the terminal, which reverses the spend unless it accepts it. */
+    CompletableFuture<TapResult> submitTap(Purchase purchase, SenderKind sender) {
+        return environment.submit(onComplete ->
+                terminals.submit(purchase.tap(), purchase.payment(), tapTimeout, result -> {
+                    TapOutcome outcome = TapOutcome.valueOf(result.status().name());
+                    recordTap(
+                            purchase.payment(),
+                            purchase.tap().getInvoice().amount(),
+                            sender,
+                            outcome,
+                            0,
+                            System.currentTimeMillis());
+                    onComplete.accept(result);
+                }));
+    }
+
+    TapResult runTap(Purchase purchase, SenderKind sender) throws InterruptedException {
+        return Cheater.awaitResult(submitTap(purchase, sender));
+    }
+
+    /** Taps and walks away at once, so the terminal reverses the spend. */
+    void abortTap(Purchase purchase) throws InterruptedException {
+        CompletableFuture<TapResult> result = submitTap(purchase, SenderKind.CHEATING);
+        environment.execute(() -> terminals.abort(purchase.tap()));
+        Cheater.awaitResult(result);
+    }
+
+    PaymentRequest createRequest(GatewayCredential terminal, Payment payment, long price) {
+        return PaymentRequest.ofTerminal(terminal, payment, price, (int) tapTimeout.toMillis());
+    }
+
+    /** Bypasses the terminal's own checks. Offset 0 selects the preferred gateway, and others the rest of its group. */
+    CompletableFuture<PaymentOutcome> sendToGateway(PaymentRequest request, int gatewayOffset) {
+        NetworkDirectory directory = context.getDirectory();
+        long partitionKey = request.payment().spend().partitionKey();
+        List<Endpoint> group = directory
+                .gatewayGroups()
+                .get(directory.getGatewayGroupIndex(partitionKey))
+                .members();
+        Endpoint gateway = group.get((directory.getGatewayMemberIndex(partitionKey) + gatewayOffset) % group.size());
+        return environment.submit(onComplete ->
+                gatewayClient.submitPayments(gateway, List.of(request), (_, outcome) -> onComplete.accept(outcome)));
+    }
+
+    /** Pays at a chosen gateway, and records the votes that it accepted as shown at the time of its answer. */
+    CompletableFuture<PaymentOutcome> payAtGateway(Ballot ballot, int gatewayOffset) {
+        Payment payment = ballot.getPayment();
+        long price = payment.spend().amount();
+        return sendToGateway(createRequest(credential, payment, price).withCertificate(), gatewayOffset)
+                .thenApply(outcome -> {
+                    if (outcome.certificate() != null) {
+                        Ballot accepted = new Ballot(payment, ballot.getCommittee(), 0);
+                        outcome.certificate().votes().stream()
+                                .filter(Vote::verify)
+                                .forEach(accepted::addVote);
+                        recordTap(
+                                payment,
+                                price,
+                                SenderKind.CHEATING,
+                                TapOutcome.ACCEPTED,
+                                accepted.getVoterMask(),
+                                System.currentTimeMillis());
+                    }
+                    return outcome;
+                });
+    }
+
+    /** Refunds as the merchant. */
+    SettlementOutcome refundPayment(Spend spend, long refundId) throws InterruptedException {
+        var request =
+                new RefundRequest(context.getMerchants().issueMerchantCredential(0), spend, refundId, spend.amount());
+        return Cheater.awaitResult(
+                environment.submit(onComplete -> terminals.refund(request, SETTLEMENT_TIMEOUT, onComplete)));
+    }
+
+    /** Asks for a reversal with the credential of a terminal that the spend does not name. */
+    SettlementOutcome reverseAs(GatewayCredential terminal, Payment payment) throws InterruptedException {
+        Endpoint gateway =
+                context.getDirectory().gatewayGroups().getFirst().members().getFirst();
+        return Cheater.awaitResult(environment.submit(onComplete -> gatewayClient.reversePayments(
+                gateway,
+                List.of(new ReversalRequest(terminal, payment)),
+                SETTLEMENT_TIMEOUT,
+                (_, outcome) -> onComplete.accept(outcome))));
+    }
+
+    void awaitReversals() throws InterruptedException {
+        Cheater.awaitResult(environment
+                .<Boolean>submit(onComplete -> terminals.awaitReversals(() -> onComplete.accept(true)))
+                .orTimeout(REVERSAL_DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    }
+
+    @Override
+    public void onReversalFinished(SignedSpend signedSpend, SettlementOutcome outcome) {
+        if (outcome.isReversed()) {
+            history.recordReversalReceipt(signedSpend.spend().encode(), System.currentTimeMillis());
+        }
+    }
+
+    private Payee getPayee() {
+        return new Payee.Account(credential.merchant());
+    }
+
+    private void recordTap(
+            Payment payment, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMs) {
+        history.recordTap(payment.spend().encode(), price, sender, outcome, voterMask, timeMs);
+    }
+}

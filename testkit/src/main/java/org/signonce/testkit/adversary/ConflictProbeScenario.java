@@ -1,0 +1,141 @@
+package org.signonce.testkit.adversary;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.testkit.report.FaultEvent;
+
+/**
+ * Reveals lost sign-once records, which honest traffic cannot. Every honest guarantor signs a steady stream of spends.
+ * Each signer later gets a conflicting spend: after a fixed delay, when a fault that began at about that time has
+ * healed, and at the end of the run.
+ */
+final class ConflictProbeScenario extends PeriodicScenario {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
+    private static final long FAULT_WINDOW_MS = 2_000;
+    private static final int MAX_RETAINED_ROUNDS = 50_000;
+    private static final int PROBES_PER_CALL = 256;
+
+    private record SignedCoins(Coins coins, int voterMask) {}
+
+    private record Round(long timeMs, List<SignedCoins> signed) {}
+
+    private final CheatingSpec.Probes spec;
+    private volatile @Nullable Prober prober;
+
+    ConflictProbeScenario(CheatingSpec.Probes spec) {
+        super("conflict_probes", spec.ratePerSecond());
+        this.spec = spec;
+    }
+
+    @Override
+    Attack createAttack(Cheater cheater) throws InterruptedException {
+        Prober created = new Prober(cheater, CoinPool.fundLastingLocks(cheater, 1));
+        prober = created;
+        return created;
+    }
+
+    @Override
+    boolean runsDuringWarmup() {
+        return true;
+    }
+
+    @Override
+    public void onFaultHealed(FaultEvent fault) {
+        long faultStartMs = System.currentTimeMillis() - (long) (1_000 * (fault.endSeconds() - fault.startSeconds()));
+        Prober running = Objects.requireNonNull(prober);
+        startRound(() -> running.probeSignedBetween(faultStartMs - FAULT_WINDOW_MS, faultStartMs + FAULT_WINDOW_MS));
+    }
+
+    private final class Prober implements Attack {
+        private final Cheater cheater;
+        private final CoinPool pool;
+        private final Deque<Round> rounds = new ArrayDeque<>();
+
+        Prober(Cheater cheater, CoinPool pool) {
+            this.cheater = cheater;
+            this.pool = pool;
+        }
+
+        @Override
+        public void runRound(int attemptCount) throws InterruptedException {
+            long timeMs = System.currentTimeMillis();
+            List<Coins> coinsList = pool.allocateCoins(attemptCount);
+            List<Ballot> ballots = coinsList.stream()
+                    .map(coins -> cheater.createBallot(coins, cheater.getHonestMask(coins.getCommitteeId())))
+                    .toList();
+            cheater.getVoteCollector().collectVotes(ballots);
+            List<SignedCoins> signed = IntStream.range(0, attemptCount)
+                    .mapToObj(index -> new SignedCoins(
+                            coinsList.get(index), ballots.get(index).getVoterMask()))
+                    .toList();
+            retainRound(new Round(timeMs, signed));
+            Thread.sleep(spec.delayMs());
+            sendProbes(signed);
+        }
+
+        @Override
+        public void finishAttack() throws InterruptedException {
+            probeSignedBetween(0, Long.MAX_VALUE);
+        }
+
+        void probeSignedBetween(long startMs, long endMs) throws InterruptedException {
+            List<SignedCoins> signed;
+            synchronized (rounds) {
+                signed = rounds.stream()
+                        .filter(round -> round.timeMs() >= startMs && round.timeMs() <= endMs)
+                        .flatMap(round -> round.signed().stream())
+                        .toList();
+            }
+            // One deadline for all calls, so that an operator that stays down does not multiply the timeout.
+            long deadlineNanos = System.nanoTime() + PROBE_TIMEOUT.toNanos();
+            for (int start = 0;
+                    start < signed.size() && System.nanoTime() - deadlineNanos < 0;
+                    start += PROBES_PER_CALL) {
+                sendProbes(signed.subList(start, Math.min(signed.size(), start + PROBES_PER_CALL)));
+            }
+        }
+
+        private void retainRound(Round round) {
+            synchronized (rounds) {
+                rounds.addLast(round);
+                if (rounds.size() > MAX_RETAINED_ROUNDS) {
+                    rounds.removeFirst();
+                }
+            }
+        }
+
+        private void sendProbes(List<SignedCoins> signed) throws InterruptedException {
+            List<Ballot> probes = signed.stream()
+                    .map(original -> cheater.createBallot(drawOverlap(original.coins()), original.voterMask()))
+                    .toList();
+            cheater.getVoteCollector().collectAllAnswers(probes, PROBE_TIMEOUT);
+            for (Ballot probe : probes) {
+                byte[] spend = probe.getPayment().spend().encode();
+                int answeredMask = probe.getVoterMask() | probe.getConflictMask();
+                List<PublicKey> voters = probe.listOperators(probe.getVoterMask());
+                for (PublicKey operator : probe.listOperators(answeredMask)) {
+                    cheater.getHistory()
+                            .recordProbe(
+                                    spend, operator.encode(), voters.contains(operator), System.currentTimeMillis());
+                }
+                cheater.addCount("conflict_probes", Integer.bitCount(answeredMask));
+                cheater.addCount("conflict_probes.unanswered", Integer.bitCount(probe.getUnansweredMask()));
+            }
+        }
+
+        /** Returns the same range, its first coin, or a range that shares only its last coin. */
+        private Coins drawOverlap(Coins coins) {
+            return switch (cheater.getRandom().nextInt(3)) {
+                case 0 -> coins;
+                case 1 -> coins.withRange(coins.offset(), 1);
+                default -> coins.withRange(coins.offset() + coins.amount() - 1, coins.amount());
+            };
+        }
+    }
+}

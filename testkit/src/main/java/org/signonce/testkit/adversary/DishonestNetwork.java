@@ -1,0 +1,156 @@
+package org.signonce.testkit.adversary;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.VoteRefusal;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.Signature;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Handler;
+import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.Responder;
+
+/** The network of a real guarantor node, with the answers to vote requests altered. */
+public final class DishonestNetwork implements Network {
+    private final Environment environment;
+    private final Network delegate;
+    private final NetworkId networkId;
+    private final SigningKey operatorKey;
+    private final OperatorSpec.Behavior behavior;
+    private final Duration delay;
+
+    public DishonestNetwork(
+            Environment environment,
+            NetworkId networkId,
+            SigningKey operatorKey,
+            OperatorSpec.Behavior behavior,
+            Duration delay) {
+        this.environment = environment;
+        this.delegate = environment.getNetwork();
+        this.networkId = networkId;
+        this.operatorKey = operatorKey;
+        this.behavior = behavior;
+        this.delay = delay;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The method ID determines the handler's types.
+    public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
+        if (method.id() != GuarantorMethods.VOTE.id()) {
+            delegate.register(method, handler);
+            return;
+        }
+        var honestHandler = (Handler<VoteRequest, VoteResponse>) handler;
+        delegate.register(
+                (Method<VoteRequest, VoteResponse>) method,
+                (caller, request, responder) ->
+                        honestHandler.handle(caller, request, new AlteringResponder(request, responder)));
+    }
+
+    @Override
+    public <R> void call(
+            Endpoint endpoint, EncodedRequest<R> request, Duration timeout, Consumer<CallResult<R>> callback) {
+        delegate.call(endpoint, request, timeout, callback);
+    }
+
+    @Override
+    public void trustOrganization(String organization, String caCertificatePem) {
+        delegate.trustOrganization(organization, caCertificatePem);
+    }
+
+    private final class AlteringResponder implements Responder<VoteResponse> {
+        /** Frees the request's memory long after its caller has given up. */
+        private static final Duration SILENCE = Duration.ofSeconds(10);
+
+        private final VoteRequest request;
+        private final Responder<VoteResponse> responder;
+
+        AlteringResponder(VoteRequest request, Responder<VoteResponse> responder) {
+            this.request = request;
+            this.responder = responder;
+        }
+
+        @Override
+        public void respond(VoteResponse honest) {
+            switch (behavior) {
+                case SLOW -> environment.schedule(delay, () -> responder.respond(honest));
+                case SILENT -> environment.schedule(SILENCE, () -> responder.fail(ErrorCode.UNAVAILABLE, "no answer"));
+                case INVALID_VOTES -> responder.respond(corruptVotes(honest));
+                case FALSE_REFUSALS ->
+                    responder.respond(new VoteResponse(inventRefusals(), null, honest.routingTable()));
+                case EQUIVOCATING -> responder.respond(signConflicts(honest));
+            }
+        }
+
+        @Override
+        public void fail(ErrorCode code, String message) {
+            responder.fail(code, message);
+        }
+
+        @Override
+        public boolean isOpen() {
+            return responder.isOpen();
+        }
+
+        /** Answers with random bytes, a genuine signature of another tree, or a refusal of a spend that was not sent. */
+        private VoteResponse corruptVotes(VoteResponse honest) {
+            RandomGenerator random = environment.getRandom();
+            Hash noise = Hash.createRandom(random);
+            return switch (random.nextInt(3)) {
+                case 0 ->
+                    new VoteResponse(List.of(), new Signature(noise, Hash.createRandom(random)), honest.routingTable());
+                case 1 -> VoteResponse.sign(networkId, operatorKey, List.of(noise), List.of(), honest.routingTable());
+                default ->
+                    new VoteResponse(
+                            List.of(new VoteRefusal(VoteRequest.MAX_PAYMENTS - 1, RefusalCode.CONFLICT, noise)),
+                            null,
+                            honest.routingTable());
+            };
+        }
+
+        private List<VoteRefusal> inventRefusals() {
+            RandomGenerator random = environment.getRandom();
+            List<RefusalCode> codes = List.of(
+                    RefusalCode.CONFLICT,
+                    RefusalCode.INVALID_SIGNATURE,
+                    RefusalCode.LOCK_EXPIRED,
+                    RefusalCode.PROOF_REQUIRED,
+                    RefusalCode.WRONG_SHARD);
+            RefusalCode code = codes.get(random.nextInt(codes.size()));
+            return IntStream.range(0, request.payments().size())
+                    .mapToObj(index -> new VoteRefusal(
+                            index, code, code == RefusalCode.CONFLICT ? Hash.createRandom(random) : null))
+                    .toList();
+        }
+
+        private VoteResponse signConflicts(VoteResponse honest) {
+            List<VoteRefusal> kept = honest.refusals().stream()
+                    .filter(refusal -> refusal.code() != RefusalCode.CONFLICT)
+                    .toList();
+            if (kept.size() == honest.refusals().size()) {
+                return honest;
+            }
+            return VoteResponse.sign(
+                    networkId,
+                    operatorKey,
+                    request.payments().stream().map(Payment::id).toList(),
+                    kept,
+                    honest.routingTable());
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package org.signonce.testkit.adversary;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.testkit.adversary.CheaterGate.Purchase;
+import org.signonce.testkit.adversary.CheatingSpec.Delivery;
+import org.signonce.testkit.ledger.BlockingLedger;
+
+/**
+ * An owner colludes with the equivocators of its committee. It completes a first certificate with as few honest votes
+ * as possible and asks all members for a conflicting spend, which is the best strategy: it yields a second certificate
+ * exactly when at least 2k - n members equivocate.
+ */
+final class DoubleSpendScenario extends PeriodicScenario {
+    private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(5);
+
+    private record Attempt(Ballot first, Ballot second, Purchase secondPurchase) {}
+
+    private final CheatingSpec.DoubleSpends spec;
+
+    DoubleSpendScenario(CheatingSpec.DoubleSpends spec) {
+        super("double_spends", spec.ratePerSecond());
+        this.spec = spec;
+    }
+
+    @Override
+    Attack createAttack(Cheater cheater) throws InterruptedException {
+        return new Colluder(cheater, CoinPool.fundLastingLocks(cheater, 1));
+    }
+
+    private final class Colluder implements Attack {
+        private final Cheater cheater;
+        private final CoinPool pool;
+        private final AtomicLong attemptIndex = new AtomicLong();
+
+        Colluder(Cheater cheater, CoinPool pool) {
+            this.cheater = cheater;
+            this.pool = pool;
+        }
+
+        @Override
+        public void runRound(int attemptCount) throws InterruptedException {
+            for (Coins coins : pool.allocateCoins(attemptCount)) {
+                Delivery delivery = spec.deliveries().get((int)
+                        (attemptIndex.getAndIncrement() % spec.deliveries().size()));
+                Attempt attempt = collectBothCertificates(coins);
+                cheater.addCount("double_spends." + delivery.name().toLowerCase(Locale.ROOT), 1);
+                cheater.addCount("double_spends", 1);
+                deliverAttempt(attempt, delivery);
+            }
+        }
+
+        /** Waits until the bonds have paid the claims, which happens when the claim window closes. */
+        @Override
+        public void finishAttack() throws InterruptedException {
+            BlockingLedger ledger = cheater.getContext().getLedger();
+            long deadlineMs = System.currentTimeMillis() + spec.claimTimeoutMs();
+            // Claims reach the bond's partition with the batch that holds them.
+            ledger.awaitConfirmed(0, ledger.fetchSealedHeight() + 2);
+            for (OperatorSpec operator : cheater.getContext().getWorkload().operators()) {
+                PublicKey key = operator.getOperatorKey(cheater.getContext().getDirectory());
+                BondStatus bond = ledger.runCall((client, callback) -> client.getBond(key, callback));
+                while (bond.pendingClaimAmount() > 0 && bond.amount() > 0 && System.currentTimeMillis() < deadlineMs) {
+                    Thread.sleep(500);
+                    bond = ledger.runCall((client, callback) -> client.getBond(key, callback));
+                }
+                cheater.addCount("max_frozen_bonds.operator_" + operator.operator(), bond.isFrozen() ? 1 : 0);
+            }
+        }
+
+        private Attempt collectBothCertificates(Coins coins) throws InterruptedException {
+            Committee committee = cheater.getCommittee(coins.getCommitteeId());
+            int firstMask = cheater.getBehaviorMask(committee, OperatorSpec.Behavior.EQUIVOCATING);
+            int honestMask = cheater.getHonestMask(committee.id());
+            int firstMember = cheater.getRandom().nextInt(committee.size());
+            for (int step = 0; step < committee.size() && Integer.bitCount(firstMask) < committee.threshold(); step++) {
+                firstMask |= honestMask & (1 << ((firstMember + step) % committee.size()));
+            }
+            Ballot first = cheater.createBallot(coins, firstMask);
+            cheater.getVoteCollector().collectAllAnswers(List.of(first), VOTE_TIMEOUT);
+            Purchase purchase = cheater.getGate().beginPurchase(coins.withRange(coins.offset() + 1, coins.amount()));
+            Ballot second = cheater.createResponsiveBallot(purchase.payment());
+            cheater.getVoteCollector().collectAllAnswers(List.of(second), VOTE_TIMEOUT);
+            return new Attempt(first, second, purchase);
+        }
+
+        private void deliverAttempt(Attempt attempt, Delivery delivery) throws InterruptedException {
+            CheaterGate gate = cheater.getGate();
+            switch (delivery) {
+                case GATEWAYS -> {
+                    CompletableFuture<PaymentOutcome> first = gate.payAtGateway(attempt.first(), 0);
+                    countOutcome(gate.payAtGateway(attempt.second(), 1));
+                    countOutcome(first);
+                }
+                case LEDGER -> {}
+                case SETTLED_FIRST -> {
+                    long height = cheater.submitToLedger(List.of(attempt.first()))
+                            .getFirst()
+                            .height();
+                    cheater.getContext().getLedger().awaitConfirmed(0, height + 2);
+                    countOutcome(gate.payAtGateway(attempt.second(), 0));
+                }
+                case REVERSED_SECOND -> {
+                    countOutcome(gate.payAtGateway(attempt.first(), 0));
+                    gate.abortTap(attempt.secondPurchase());
+                }
+            }
+            // Gateways refuse the votes of a convicted operator, but the ledger honors them.
+            Thread.sleep(delivery == Delivery.LEDGER ? 0 : 6_000);
+            cheater.submitToLedger(List.of(attempt.first(), attempt.second()));
+        }
+
+        private void countOutcome(CompletableFuture<PaymentOutcome> outcome) throws InterruptedException {
+            cheater.addCount(
+                    "double_spends.gateway."
+                            + Cheater.awaitResult(outcome).status().name().toLowerCase(Locale.ROOT),
+                    1);
+        }
+    }
+}

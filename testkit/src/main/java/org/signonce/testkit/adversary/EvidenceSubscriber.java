@@ -1,0 +1,78 @@
+package org.signonce.testkit.adversary;
+
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.signonce.checker.history.HistoryWriter;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.api.watchtower.FeedCursor;
+import org.signonce.protocol.api.watchtower.FeedPage;
+import org.signonce.protocol.api.watchtower.FeedQuery;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.scenario.Scenario;
+
+/** Reads the raw feed of every watchtower, verifies each entry itself and records when it arrived. */
+final class EvidenceSubscriber implements Scenario {
+    private static final int POLL_WAIT_MS = 5_000;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private @Nullable ProductionEnvironment environment;
+    private boolean isFinished;
+
+    @Override
+    public void prepare(RunContext context) {
+        ProductionEnvironment created = context.createEnvironment("evidence_subscriber");
+        environment = created;
+        HistoryWriter history = context.createHistoryWriter("evidence");
+        created.execute(() -> {
+            var client = new WatchtowerClient(created, context.getDirectory());
+            client.listWatchtowers()
+                    .forEach(watchtower ->
+                            new FeedReader(created, client, watchtower, history).readPage(FeedCursor.START));
+        });
+    }
+
+    @Override
+    public void finish() {
+        Objects.requireNonNull(environment).runOnLoop(() -> isFinished = true);
+    }
+
+    private final class FeedReader {
+        private final Environment loop;
+        private final WatchtowerClient client;
+        private final Endpoint watchtower;
+        private final HistoryWriter history;
+
+        FeedReader(Environment loop, WatchtowerClient client, Endpoint watchtower, HistoryWriter history) {
+            this.loop = loop;
+            this.client = client;
+            this.watchtower = watchtower;
+            this.history = history;
+        }
+
+        void readPage(FeedCursor cursor) {
+            client.readFeed(watchtower, new FeedQuery(cursor, false, POLL_WAIT_MS), result -> {
+                if (isFinished) {
+                    return;
+                }
+                if (result instanceof CallResult.Success<FeedPage>(FeedPage page)) {
+                    long timeMs = System.currentTimeMillis();
+                    page.evidence()
+                            .forEach(evidence -> history.recordEvidence(
+                                    evidence.firstSpend().encode(),
+                                    evidence.secondSpend().encode(),
+                                    evidence.operator().encode(),
+                                    evidence.verify(),
+                                    timeMs));
+                    readPage(page.nextCursor());
+                } else {
+                    loop.schedule(RETRY_DELAY, () -> readPage(cursor));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package org.signonce.testkit.adversary;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.signonce.protocol.NetworkParameters;
+
+/** Starts an {@link ExpiringGroup} at each attempt. */
+final class FallbackScenario extends PeriodicScenario {
+    /** A longer accept margin would outlast the run, so the locks then begin inside it. */
+    private static final long MAX_AWAITED_MARGIN_MS = 120_000;
+
+    private final CheatingSpec.Fallback spec;
+
+    FallbackScenario(CheatingSpec.Fallback spec) {
+        super("fallback", spec.ratePerSecond());
+        this.spec = spec;
+    }
+
+    @Override
+    Attack createAttack(Cheater cheater) {
+        NetworkParameters parameters = cheater.getParameters();
+        long marginMs = parameters.acceptMarginMillis() <= MAX_AWAITED_MARGIN_MS ? parameters.acceptMarginMillis() : 0;
+        long lifetimeMs =
+                marginMs + (spec.leadBatches() + parameters.confirmationDepth()) * parameters.batchIntervalMillis();
+        AtomicInteger massExpiryLockCount =
+                new AtomicInteger(cheater.getContext().getShare().divideCount(spec.massExpiryLockCount()));
+        return attemptCount -> {
+            for (int attempt = 0; attempt < attemptCount; attempt++) {
+                // Half of the fallback times coincide with a batch time, and the others lie just before or after one.
+                long jitterMs = cheater.getRandom().nextBoolean()
+                        ? 0
+                        : cheater.getRandom().nextBoolean() ? 1 : -1;
+                long fallbackTimeMs = cheater.getContext().getLedger().fetchTimeMillis() + lifetimeMs + jitterMs;
+                new ExpiringGroup(cheater, fallbackTimeMs, massExpiryLockCount.getAndSet(0)).runUntilReclaimed();
+            }
+        };
+    }
+}

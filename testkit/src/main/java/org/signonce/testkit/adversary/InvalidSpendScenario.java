@@ -1,0 +1,220 @@
+package org.signonce.testkit.adversary;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.BatchHeader;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockProof;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedHeader;
+import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Sends each kind of invalid payment, certificate and evidence to every role that must refuse it. Afterwards the owner
+ * pays validly from the same range, which shows that the invalid requests changed no state.
+ */
+final class InvalidSpendScenario extends PeriodicScenario {
+    private enum Flaw {
+        FORGED_SIGNATURE,
+        INFLATED_LOCK,
+        FOREIGN_LOCK,
+        RANGE_OUT_OF_BOUNDS,
+        UNSIGNED_HEADER,
+        WRONG_PAYEE,
+        WRONG_AMOUNT,
+        MISSING_QUORUM,
+        FORGED_EVIDENCE
+    }
+
+    private static final List<Flaw> FLAWS = List.of(Flaw.values());
+
+    InvalidSpendScenario(CheatingSpec.Rate spec) {
+        super("invalid_spends", spec.ratePerSecond());
+    }
+
+    @Override
+    Attack createAttack(Cheater cheater) throws InterruptedException {
+        return new Forger(cheater, CoinPool.fundLastingLocks(cheater, 1));
+    }
+
+    private static final class Forger implements Attack {
+        private final Cheater cheater;
+        private final CoinPool pool;
+        private final CheaterGate gate;
+        private final SigningKey strangerKey = SigningKey.generate(new SecureRandom());
+        private final AtomicLong attemptIndex = new AtomicLong();
+
+        Forger(Cheater cheater, CoinPool pool) {
+            this.cheater = cheater;
+            this.pool = pool;
+            this.gate = cheater.getGate();
+        }
+
+        @Override
+        public void runRound(int attemptCount) throws InterruptedException {
+            for (Coins coins : pool.allocateCoins(attemptCount)) {
+                Flaw flaw = FLAWS.get((int) (attemptIndex.getAndIncrement() % FLAWS.size()));
+                // Some flaws need valid votes, which consume the first half of the range.
+                long half = coins.amount() / 2;
+                Coins validCoins = coins.withRange(coins.offset() + half, half);
+                sendFlaw(flaw, validCoins, coins.withRange(coins.offset(), half));
+                cheater.addCount("invalid_spends", 1);
+                cheater.payFollowUp(validCoins);
+            }
+        }
+
+        private void sendFlaw(Flaw flaw, Coins coins, Coins spareCoins) throws InterruptedException {
+            Payment valid = gate.signPayment(coins);
+            ProvenLock proven = coins.locks().getFirst();
+            Lock lock = proven.lock();
+            switch (flaw) {
+                case FORGED_SIGNATURE ->
+                    sendEverywhere(flaw, new Payment(valid.spend().sign(strangerKey), valid.locks()));
+                case INFLATED_LOCK ->
+                    sendEverywhere(
+                            flaw,
+                            coins.withLocks(List.of(new ProvenLock(
+                                    new Lock(lock.terms(), lock.amount() + 1, lock.fundingId()), proven.proof()))));
+                case FOREIGN_LOCK ->
+                    sendEverywhere(
+                            flaw,
+                            new Coins(coins.networkId(), strangerKey, coins.locks(), coins.offset(), coins.amount()));
+                case RANGE_OUT_OF_BOUNDS -> sendEverywhere(flaw, coins.withRange(lock.amount() - 1, 2));
+                case UNSIGNED_HEADER -> sendEverywhere(flaw, coins.withLocks(List.of(forgeLock(proven))));
+                case WRONG_PAYEE ->
+                    sendToGateway(
+                            flaw,
+                            coins.signPayment(
+                                    new Payee.Account(strangerKey.getPublicKey()),
+                                    valid.spend().paymentId()),
+                            coins.amount());
+                case WRONG_AMOUNT -> sendToGateway(flaw, valid, coins.amount() + 1);
+                case MISSING_QUORUM -> submitPaddedCertificate(spareCoins);
+                case FORGED_EVIDENCE -> submitForgedEvidence(spareCoins);
+            }
+        }
+
+        /** Returns a lock that no batch created, with a correct path to a header that the ledger did not sign. */
+        private ProvenLock forgeLock(ProvenLock genuine) {
+            NetworkId networkId = cheater.getParameters().networkId();
+            Lock lock =
+                    new Lock(genuine.lock().terms(), genuine.lock().amount(), Hash.createRandom(cheater.getRandom()));
+            MerkleTree tree = MerkleTree.build(networkId, List.of(lock.computeId(networkId)));
+            SignedHeader signed = genuine.proof().header();
+            BatchHeader header = signed.header();
+            var forged = new BatchHeader(
+                    header.height(), header.timeMillis(), header.previousHash(), tree.getRoot(), header.contentRoot());
+            return new ProvenLock(
+                    lock,
+                    new LockProof(tree.getPath(0), new SignedHeader(forged, signed.status(), signed.signature())));
+        }
+
+        private void sendEverywhere(Flaw flaw, Coins coins) throws InterruptedException {
+            sendEverywhere(flaw, gate.signPayment(coins));
+        }
+
+        private void sendEverywhere(Flaw flaw, Payment payment) throws InterruptedException {
+            int committeeId = payment.spend().committeeId();
+            Ballot ballot = new Ballot(payment, cheater.getCommittee(committeeId), cheater.getHonestMask(committeeId));
+            cheater.getVoteCollector().collectVotes(List.of(ballot));
+            recordAnswer(flaw, "a guarantor", ballot.getVoterMask() != 0);
+            sendToGateway(flaw, payment, payment.spend().amount());
+        }
+
+        private void sendToGateway(Flaw flaw, Payment payment, long price) throws InterruptedException {
+            PaymentOutcome outcome = Cheater.awaitResult(
+                    gate.sendToGateway(gate.createRequest(gate.getCredential(), payment, price), 0));
+            recordAnswer(flaw, "a gateway", outcome.isAccepted());
+        }
+
+        /** Pads k - 1 votes with a repeated vote, a non-member's vote and a vote with a forged signature. */
+        private void submitPaddedCertificate(Coins coins) throws InterruptedException {
+            Ballot ballot = collectHonestVotes(coins);
+            int threshold = ballot.getCommittee().threshold();
+            List<Vote> genuine = ballot.toCertificate().votes();
+            if (genuine.size() < threshold || threshold < 2) {
+                return;
+            }
+            List<Vote> votes = new ArrayList<>(genuine.subList(0, threshold - 1));
+            votes.add(genuine.getFirst());
+            votes.add(Vote.sign(coins.networkId(), ballot.getPayment().id(), strangerKey));
+            votes.add(forgeVote(ballot.getPayment().spend(), genuine.getLast().operator()));
+            var certificate = new Certificate(ballot.getPayment().signedSpend(), votes);
+            List<Decision> decisions = cheater.getContext()
+                    .getLedger()
+                    .runCall((ledger, callback) -> ledger.submitCertificates(List.of(certificate), callback));
+            recordAnswer(
+                    Flaw.MISSING_QUORUM,
+                    "the ledger",
+                    !decisions.getFirst().outcome().isRefusal());
+        }
+
+        /** Accuses an honest operator with one genuine vote and a forged one, and with one genuine vote twice. */
+        private void submitForgedEvidence(Coins coins) throws InterruptedException {
+            Ballot ballot = collectHonestVotes(coins);
+            if (ballot.getVoterMask() == 0) {
+                return;
+            }
+            Spend spend = ballot.getPayment().spend();
+            Vote genuine = ballot.toCertificate().votes().getFirst();
+            Spend conflicting = gate.signPayment(coins).spend();
+            var watchtowers = new WatchtowerClient(
+                    cheater.getEnvironment(), cheater.getContext().getDirectory());
+            for (Evidence evidence : List.of(
+                    new Evidence(spend, genuine, conflicting, forgeVote(conflicting, genuine.operator())),
+                    new Evidence(spend, genuine, spend, genuine))) {
+                CallResult<Decision> result = Cheater.awaitResult(cheater.getContext()
+                        .getLedger()
+                        .startCall((ledger, callback) -> ledger.submitEvidence(evidence, callback)));
+                recordAnswer(
+                        Flaw.FORGED_EVIDENCE,
+                        "the ledger",
+                        result instanceof CallResult.Success<Decision> success
+                                && !success.value().outcome().isRefusal());
+                for (Endpoint watchtower :
+                        watchtowers.listWatchtowers().stream().limit(2).toList()) {
+                    CallResult<Empty> answer = Cheater.awaitResult(cheater.getEnvironment()
+                            .submit(callback -> watchtowers.submitEvidence(watchtower, evidence, callback)));
+                    recordAnswer(Flaw.FORGED_EVIDENCE, "a watchtower", answer instanceof CallResult.Success<Empty>);
+                }
+            }
+        }
+
+        private Ballot collectHonestVotes(Coins coins) throws InterruptedException {
+            Ballot ballot = cheater.createBallot(coins, cheater.getHonestMask(coins.getCommitteeId()));
+            cheater.getVoteCollector().collectVotes(List.of(ballot));
+            return ballot;
+        }
+
+        private Vote forgeVote(Spend spend, PublicKey operator) {
+            SignedRoot root = Vote.sign(cheater.getParameters().networkId(), spend.id(), strangerKey)
+                    .root();
+            return new SignedRoot(operator, root.tree(), root.signature()).getVote(0);
+        }
+
+        private void recordAnswer(Flaw flaw, String recipient, boolean isAccepted) {
+            cheater.getHistory()
+                    .recordInvalidRequest(flaw.name().toLowerCase(Locale.ROOT) + " at " + recipient, isAccepted);
+        }
+    }
+}

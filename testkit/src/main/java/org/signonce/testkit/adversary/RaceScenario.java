@@ -1,0 +1,189 @@
+package org.signonce.testkit.adversary;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
+import org.jspecify.annotations.Nullable;
+import org.signonce.checker.history.SenderKind;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.testkit.adversary.CheaterGate.Purchase;
+import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.workload.TrafficSpec;
+
+/**
+ * An owner signs several spends of one range, hands each to its own share of the guarantors, and then taps with one of
+ * them. In a race of gates it taps with two of them at once instead.
+ */
+final class RaceScenario extends PeriodicScenario {
+    private static final int LOCKS_PER_OWNER = 3;
+
+    /** {@code nextCoins} follows the raced range in the same lock, and is null for a whole lock. */
+    private record Race(
+            List<Integer> split,
+            List<Coins> contenders,
+            @Nullable Coins nextCoins) {}
+
+    private final CheatingSpec.Races spec;
+
+    RaceScenario(CheatingSpec.Races spec) {
+        super("races", spec.ratePerSecond());
+        this.spec = spec;
+    }
+
+    @Override
+    boolean runsDuringWarmup() {
+        return true;
+    }
+
+    @Override
+    Attack createAttack(Cheater cheater) throws InterruptedException {
+        RunContext context = cheater.getContext();
+        TrafficSpec traffic = context.getWorkload().traffic();
+        double raceCount = spec.ratePerSecond() * (traffic.warmupSeconds() + traffic.sumDurationSeconds() + 1);
+        var wholeLockOrder = new CoinPool.Order(
+                cheater.createOwnerKeys("whole", 1_024),
+                1
+                        + (int) (raceCount
+                                * spec.wholeLockRatio()
+                                / context.getShare().count()),
+                1,
+                CoinPool.RANGE_AMOUNT,
+                CoinPool.fetchLastingFallbackTimeMs(cheater));
+        // Both fundings wait for the same batch.
+        var wholeLocks = new CompletableFuture<CoinPool>();
+        RunContext.RunningTask funding =
+                context.startTask(() -> wholeLocks.complete(CoinPool.fundLocks(cheater, wholeLockOrder)));
+        CoinPool ranges = CoinPool.fundLastingLocks(cheater, LOCKS_PER_OWNER);
+        funding.await();
+        return new Racer(cheater, ranges, Cheater.awaitResult(wholeLocks));
+    }
+
+    private final class Racer implements Attack {
+        private final Cheater cheater;
+        private final CoinPool ranges;
+        private final CoinPool wholeLocks;
+        private final RandomGenerator random;
+        private final Histogram refusalLatenciesMs = new SynchronizedHistogram(3);
+
+        Racer(Cheater cheater, CoinPool ranges, CoinPool wholeLocks) {
+            this.cheater = cheater;
+            this.ranges = ranges;
+            this.wholeLocks = wholeLocks;
+            this.random = cheater.getRandom();
+        }
+
+        @Override
+        public void runRound(int attemptCount) throws InterruptedException {
+            List<Race> races =
+                    Stream.generate(this::drawRace).limit(attemptCount).toList();
+            Iterator<Purchase> purchases = cheater.getGate()
+                    .beginPurchases(races.stream()
+                            .flatMap(race -> race.contenders().stream())
+                            .toList())
+                    .iterator();
+            List<Ballot> ballots = new ArrayList<>();
+            List<Purchase> tapped = new ArrayList<>();
+            for (Race race : races) {
+                List<Purchase> contenders =
+                        race.contenders().stream().map(_ -> purchases.next()).toList();
+                ballots.addAll(createBallots(race.split(), contenders));
+                tapped.addAll(
+                        race.split().isEmpty()
+                                ? contenders
+                                : List.of(contenders.get(random.nextInt(contenders.size()))));
+            }
+            cheater.getVoteCollector().collectVotes(ballots);
+            runTaps(tapped);
+            cheater.addCount("races", attemptCount);
+            for (Race race : races) {
+                if (race.nextCoins() != null && random.nextDouble() < spec.followUpRatio()) {
+                    cheater.payFollowUp(race.nextCoins());
+                }
+            }
+        }
+
+        @Override
+        public void finishAttack() {
+            cheater.addCount("max_race_refusal_p99_ms", refusalLatenciesMs.getValueAtPercentile(99));
+        }
+
+        private Race drawRace() {
+            List<Integer> split = spec.splits().get(random.nextInt(spec.splits().size()));
+            int contenderCount = Math.max(2, split.size());
+            cheater.addCount(
+                    "races.split."
+                            + (split.isEmpty()
+                                    ? "gates"
+                                    : split.stream().map(String::valueOf).collect(Collectors.joining("_"))),
+                    1);
+            if (random.nextDouble() < spec.wholeLockRatio() && wholeLocks.hasUnusedGroup()) {
+                cheater.addCount("races.whole_lock", 1);
+                return new Race(split, Collections.nCopies(contenderCount, wholeLocks.allocateCoins()), null);
+            }
+            Coins coins = ranges.allocateCoins();
+            List<ProvenLock> locks = coins.locks();
+            boolean isMultiInput = random.nextDouble() < spec.multiInputRatio();
+            cheater.addCount("races.multi_input", isMultiInput ? 1 : 0);
+            // All contenders overlap in the first lock, each with its own offset and, if multi-input, a second lock.
+            List<Coins> contenders = IntStream.range(0, contenderCount)
+                    .mapToObj(index -> coins.withRange(coins.offset() + index, coins.amount())
+                            .withLocks(
+                                    isMultiInput
+                                            ? List.of(locks.getFirst(), locks.get(1 + index % 2))
+                                            : locks.subList(0, 1)))
+                    .toList();
+            long racedEnd = contenders.getLast().offset() + coins.amount();
+            return new Race(
+                    split,
+                    contenders,
+                    contenders.getFirst().withRange(racedEnd, coins.offset() + CoinPool.RANGE_STRIDE - racedEnd));
+        }
+
+        /** Deals the members out from a random one on. A committee that is smaller than the split leaves some without. */
+        private List<Ballot> createBallots(List<Integer> split, List<Purchase> contenders) {
+            Committee committee =
+                    cheater.getCommittee(contenders.getFirst().payment().spend().committeeId());
+            int responsiveMask = cheater.getResponsiveMask(committee.id());
+            int firstMember = random.nextInt(committee.size());
+            int dealtCount = 0;
+            List<Ballot> ballots = new ArrayList<>();
+            for (int index = 0; index < split.size(); index++) {
+                int mask = 0;
+                for (int count = 0; count < split.get(index) && dealtCount < committee.size(); count++) {
+                    mask |= 1 << ((firstMember + dealtCount++) % committee.size());
+                }
+                ballots.add(new Ballot(contenders.get(index).payment(), committee, mask & responsiveMask));
+            }
+            return ballots;
+        }
+
+        private void runTaps(List<Purchase> purchases) throws InterruptedException {
+            long startNanos = System.nanoTime();
+            List<CompletableFuture<Void>> results = purchases.stream()
+                    .map(purchase -> cheater.getGate()
+                            .submitTap(purchase, SenderKind.CHEATING)
+                            .thenAccept(result -> {
+                                cheater.addCount(
+                                        "races.tap." + result.status().name().toLowerCase(Locale.ROOT), 1);
+                                if (result.refusal() == RefusalCode.CONFLICT && cheater.isMeasuring()) {
+                                    refusalLatenciesMs.recordValue((System.nanoTime() - startNanos) / 1_000_000);
+                                }
+                            }))
+                    .toList();
+            for (CompletableFuture<Void> result : results) {
+                Cheater.awaitResult(result);
+            }
+        }
+    }
+}
