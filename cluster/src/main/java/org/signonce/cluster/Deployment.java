@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.signonce.cluster.deploy.OrganizationDirectory;
 import org.signonce.cluster.local.Directories;
 import org.signonce.protocol.crypto.SigningKey;
@@ -74,6 +75,42 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
     /** Returns the nodes of one operator, ledger partition or gateway group. */
     public List<NodeSpec> listNodes(Role role, int group) {
         return listNodes(role).stream().filter(node -> node.group() == group).toList();
+    }
+
+    public List<String> listOperatorNames() {
+        return listNodes(Role.GUARANTOR).stream()
+                .map(NodeSpec::organization)
+                .distinct()
+                .toList();
+    }
+
+    public List<NodeSpec> listOperatorNodes(String operatorName) {
+        return listNodes(Role.GUARANTOR).stream()
+                .filter(node -> node.organization().equals(operatorName))
+                .toList();
+    }
+
+    public NodeSpec getOperatorNode(String operatorName, String nodeName) {
+        NodeSpec node = getNode(nodeName);
+        if (!listOperatorNodes(operatorName).contains(node)) {
+            throw new IllegalArgumentException(
+                    "%s is not a node of %s; set --operator".formatted(nodeName, operatorName));
+        }
+        return node;
+    }
+
+    public Deployment withNode(NodeSpec node) {
+        return new Deployment(
+                directory,
+                topology,
+                Stream.concat(nodes.stream(), Stream.of(node)).toList());
+    }
+
+    public Deployment withoutNode(NodeSpec node) {
+        return new Deployment(
+                directory,
+                topology,
+                nodes.stream().filter(other -> !other.equals(node)).toList());
     }
 
     public Path getNetworkFile() {

@@ -1,9 +1,8 @@
 package org.signonce.cluster;
 
+import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntUnaryOperator;
 
 /** Names the nodes of a topology and assigns their addresses. */
@@ -40,17 +39,54 @@ public final class NodeLayout {
         if (hosts.isEmpty()) {
             throw new IllegalArgumentException("the host list is empty");
         }
-        Map<String, Integer> nodeCountByHost = new HashMap<>();
         List<NodeSpec> nodes = new ArrayList<>();
         for (NodeSpec node : assignLoopbackPorts(topology, nodeIndex -> 0)) {
             String host = hosts.get(nodes.size() % hosts.size());
-            int port = firstPort + (nodeCountByHost.merge(host, 1, Integer::sum) - 1) * NodeSpec.PORT_COUNT;
+            int port = findFreePort(nodes, host, firstPort);
             nodes.add(createNode(node.role(), node.group(), node.index(), host, port));
         }
         return nodes;
     }
 
-    public static NodeSpec createNode(Role role, int group, int index, String host, int port) {
+    /** Returns one node of an independent operator for each entry of {@code hosts}. */
+    public static List<NodeSpec> assignOperatorHosts(String operatorName, List<String> hosts, int firstPort) {
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (String host : hosts) {
+            nodes.add(createGuarantor(operatorName, 0, nodes.size(), host, findFreePort(nodes, host, firstPort)));
+        }
+        return nodes;
+    }
+
+    /** Returns an additional node of an operator. The name of a removed node is not reused while its directory exists. */
+    public static NodeSpec createNextNode(Deployment deployment, String operatorName, String host, int firstPort) {
+        NodeSpec last = deployment.listOperatorNodes(operatorName).getLast();
+        int index = last.index() + 1;
+        while (Files.exists(deployment.getNodesDirectory().resolve(getNodeName(operatorName, index)))) {
+            index++;
+        }
+        return createGuarantor(
+                operatorName, last.group(), index, host, findFreePort(deployment.nodes(), host, firstPort));
+    }
+
+    private static NodeSpec createGuarantor(String operatorName, int group, int index, String host, int port) {
+        return new NodeSpec(getNodeName(operatorName, index), Role.GUARANTOR, operatorName, group, index, host, port);
+    }
+
+    private static int findFreePort(List<NodeSpec> nodes, String host, int firstPort) {
+        int port = firstPort;
+        for (int usedPort : nodes.stream()
+                .filter(node -> node.host().equals(host))
+                .mapToInt(NodeSpec::port)
+                .sorted()
+                .toArray()) {
+            if (Math.abs(usedPort - port) < NodeSpec.PORT_COUNT) {
+                port = usedPort + NodeSpec.PORT_COUNT;
+            }
+        }
+        return port;
+    }
+
+    private static NodeSpec createNode(Role role, int group, int index, String host, int port) {
         String organization = getOrganization(role, group);
         String name = switch (role) {
             case GUARANTOR -> getNodeName(organization, index);

@@ -52,6 +52,16 @@ public final class DeploymentGenerator {
 
     /** Writes keys and configurations. Data directories are left to {@code init} or {@link #initializeNodes}. */
     public void generateFiles() throws IOException {
+        requireUnusedDirectory();
+        try {
+            writeFiles();
+        } catch (IOException | RuntimeException e) {
+            deployment.deleteFiles();
+            throw e;
+        }
+    }
+
+    void requireUnusedDirectory() throws IOException {
         if (Deployment.exists(deployment.directory())
                 || Stream.of(
                                 deployment.getNodesDirectory(),
@@ -59,12 +69,6 @@ public final class DeploymentGenerator {
                                 deployment.getNetworkFile())
                         .anyMatch(Files::exists)) {
             throw new FileAlreadyExistsException(deployment.directory().toString(), null, "it holds another cluster");
-        }
-        try {
-            writeFiles();
-        } catch (IOException | RuntimeException e) {
-            deployment.deleteFiles();
-            throw e;
         }
     }
 
@@ -77,6 +81,10 @@ public final class DeploymentGenerator {
                 firstNodes,
                 node -> deployment.getOrganization(node.organization()).generateKeys(node.organization(), node.role()));
         Json.write(deployment.getNetworkFile(), createNetworkDirectory(firstNodes));
+        writeNodeDirectories();
+    }
+
+    void writeNodeDirectories() throws IOException {
         applyInParallel(deployment.nodes(), this::writeNodeDirectory);
         deployment.saveManifest();
     }
@@ -89,7 +97,13 @@ public final class DeploymentGenerator {
                         NodeContext.load(deployment.getConfigFile(node)), NodeInitializer.Mode.GENESIS));
     }
 
-    public void writeNodeDirectory(NodeSpec node) throws IOException {
+    /** Writes the directory of an additional node and records the node in the manifest. */
+    public void addNode(NodeSpec node) throws IOException {
+        writeNodeDirectory(node);
+        deployment.withNode(node).saveManifest();
+    }
+
+    private void writeNodeDirectory(NodeSpec node) throws IOException {
         Map<String, Object> controller = new LinkedHashMap<>(topology.controller());
         controller.put("replication_factor", topology.replicationFactor());
         var options = new OrganizationDirectory.NodeOptions(

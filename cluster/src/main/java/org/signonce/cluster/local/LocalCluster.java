@@ -71,6 +71,17 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(Deployment.load(Files.exists(directory) ? directory.toRealPath() : directory), null);
     }
 
+    /** Adds an initialized node of an operator to the cluster directory, on free ports, and does not start it. */
+    public static NodeSpec addNode(Deployment deployment, String operatorName) throws IOException {
+        try (PortReservation ports = PortReservation.reserve(1, NodeSpec.PORT_COUNT)) {
+            NodeSpec node = NodeLayout.createNextNode(
+                    deployment, operatorName, NodeLayout.LOOPBACK_HOST, ports.getFirstPort(0, NodeSpec.PORT_COUNT));
+            new DeploymentGenerator(deployment, /* exposesMetrics= */ false).addNode(node);
+            NodeInitializer.initialize(NodeContext.load(deployment.getConfigFile(node)), NodeInitializer.Mode.JOIN);
+            return node;
+        }
+    }
+
     public Deployment getDeployment() {
         return deployment;
     }

@@ -3,6 +3,7 @@ package org.signonce.cluster.node;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.gateway.AcquirerSecrets;
 import org.signonce.gateway.GatewayConfig;
@@ -74,13 +75,20 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         };
     }
 
-    /** Returns the genesis committees in which this node's operator votes. */
+    /** Returns the committees in which this node's operator is known to vote. */
     List<Integer> listCommitteeIds() {
         PublicKey operatorKey = readSigningKey().getPublicKey();
-        return directory.committees().stream()
+        Stream<Integer> genesisIds = directory.committees().stream()
                 .filter(committee -> committee.operators().contains(operatorKey))
-                .map(Committee::id)
+                .map(Committee::id);
+        return Stream.concat(genesisIds, readControllerConfig().committeeIds().stream())
+                .distinct()
                 .toList();
+    }
+
+    private ControllerConfig readControllerConfig() {
+        return NodeConfig.applySection(
+                configFile + " controller", config.controller(), ControllerConfig.DEFAULTS, ControllerConfig.class);
     }
 
     private Node createGuarantor(Environment environment) {
@@ -88,10 +96,8 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         var store = new RatisShardMapStore(
                 environment, directory.parameters().networkId(), self, getDataDirectory(), RaftSettings.DEFAULT);
         GuarantorConfig settings = readSettings(GuarantorConfig.DEFAULTS, GuarantorConfig.class);
-        ControllerConfig controllerConfig = NodeConfig.applySection(
-                configFile + " controller", config.controller(), ControllerConfig.DEFAULTS, ControllerConfig.class);
         var member = new GuarantorNode(environment, settings, directory, config.name(), readSigningKey(), store);
-        return new OperatorNode(environment, controllerConfig, self, listCommitteeIds(), store, member);
+        return new OperatorNode(environment, readControllerConfig(), self, listCommitteeIds(), store, member);
     }
 
     private Node createGateway(Environment environment) {

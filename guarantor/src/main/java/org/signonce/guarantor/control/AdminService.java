@@ -70,6 +70,10 @@ record AdminService(
             if (map.shards().stream().anyMatch(shard -> shard.getNodeIds().contains(nodeId))) {
                 throw new IllegalArgumentException("node %s holds shards; drain it first".formatted(nodeId));
             }
+            if (controller.describeOperator(self.nodeId(), voters.get()).isVoter(nodeId)) {
+                throw new IllegalArgumentException(
+                        "node %s is a voter of the shard map; add a node to replace it".formatted(nodeId));
+            }
             existing.ifPresent(nodes::remove);
             return nodes;
         }

@@ -1,5 +1,6 @@
 package org.signonce.guarantor.control;
 
+import java.util.List;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.protocol.Arguments;
 
@@ -13,6 +14,7 @@ import org.signonce.protocol.Arguments;
  * @param rebalanceDelayMillis how long all nodes must be stable before shards are rebalanced or split
  * @param splitVotesPerSecond the least rate at which a shard counts as hot
  * @param maxShardsPerNode automatic splits stop at this many shards for each node
+ * @param committeeIds the operator's committees that were registered after genesis, so that splits divide their keys
  */
 public record ControllerConfig(
         int replicationFactor,
@@ -21,8 +23,10 @@ public record ControllerConfig(
         long copyBytesPerSecond,
         int rebalanceDelayMillis,
         int splitVotesPerSecond,
-        int maxShardsPerNode) {
-    public static final ControllerConfig DEFAULTS = new ControllerConfig(3, 250, 1_500, 16L << 20, 15_000, 5_000, 8);
+        int maxShardsPerNode,
+        List<Integer> committeeIds) {
+    public static final ControllerConfig DEFAULTS =
+            new ControllerConfig(3, 250, 1_500, 16L << 20, 15_000, 5_000, 8, List.of());
 
     public ControllerConfig {
         Arguments.requireInRange("replication_factor", replicationFactor, 1, ShardConfiguration.MAX_MEMBERS);
@@ -32,6 +36,7 @@ public record ControllerConfig(
         Arguments.requirePositive("rebalance_delay_millis", rebalanceDelayMillis);
         Arguments.requirePositive("split_votes_per_second", splitVotesPerSecond);
         Arguments.requirePositive("max_shards_per_node", maxShardsPerNode);
+        committeeIds = List.copyOf(committeeIds);
     }
 
     public ControllerConfig withReplicationFactor(int memberCount) {
@@ -42,6 +47,7 @@ public record ControllerConfig(
                 copyBytesPerSecond,
                 rebalanceDelayMillis,
                 splitVotesPerSecond,
-                maxShardsPerNode);
+                maxShardsPerNode,
+                committeeIds);
     }
 }

@@ -19,8 +19,8 @@ import picocli.CommandLine.Option;
 
 /** The commands that act on one node of this machine. */
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
-public final class NodeCommands {
-    private NodeCommands() {}
+public final class ProcessCommands {
+    private ProcessCommands() {}
 
     /** A flag overrides an environment variable, which overrides the file. */
     static final class ConfigOptions {

@@ -1,0 +1,128 @@
+package org.signonce.cli.cluster;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cli.TextTable;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeLayout;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.admin.OperatorAdmin;
+import org.signonce.cluster.deploy.DeploymentGenerator;
+import org.signonce.cluster.local.LocalCluster;
+import org.signonce.guarantor.control.admin.OperatorStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code signonce node}. */
+@Command(name = "node", description = "Add, drain and remove an operator's nodes. Each command is safe to repeat.")
+public final class NodeCommand {
+    private static final String NODE_HELP = "A name from 'node list'.";
+
+    @Command(name = "list", description = "List the nodes, their shard counts and the voters of the shard map.")
+    void listNodes(@Mixin OperatorOptions options) throws IOException, InterruptedException {
+        try (OperatorAdmin admin = options.connect()) {
+            OperatorStatus status = admin.describeOperator();
+            var table = new TextTable("NODE", "ADDRESS", "STATE", "PRIMARIES", "REPLICAS", "SHARD MAP");
+            for (OperatorStatus.Node node : status.nodes()) {
+                table.addRow(
+                        node.nodeId(),
+                        node.address(),
+                        (node.up() ? "up" : "down") + (node.draining() ? ", draining" : ""),
+                        node.primaries(),
+                        node.replicas(),
+                        node.nodeId().equals(status.leader())
+                                ? "leader"
+                                : status.isVoter(node.nodeId()) ? "voter" : "-");
+            }
+            options.output.printResult(status, table.toString());
+        }
+    }
+
+    @Command(
+            name = "add",
+            description = {
+                "Create a node's directory and add the node to the operator, which then moves shards to it.",
+                "With --host, copy the directory there and run 'init' and 'start'. Without, it starts on this machine."
+            })
+    void addNode(
+            @Mixin OperatorOptions options,
+            @Parameters(
+                            paramLabel = "NODE",
+                            arity = "0..1",
+                            description = "An existing node, to resume an interrupted add or to end its draining.")
+                    @Nullable
+                    String name,
+            @Option(names = "--host", paramLabel = "HOST", description = "Host of the new node.") @Nullable String host,
+            @Mixin HostOptions hostOptions)
+            throws IOException, InterruptedException {
+        Deployment deployment = Deployment.load(options.getDirectory());
+        String operator = options.getOperatorName(deployment);
+        try (OperatorAdmin admin = options.connect()) {
+            admin.describeOperator();
+            NodeSpec node;
+            if (name != null) {
+                node = deployment.getOperatorNode(operator, name);
+            } else if (host == null) {
+                node = LocalCluster.addNode(deployment, operator);
+            } else {
+                node = NodeLayout.createNextNode(deployment, operator, host, hostOptions.firstPort);
+                new DeploymentGenerator(deployment, hostOptions.exposesMetrics).addNode(node);
+            }
+            admin.addNode(node);
+            boolean startsHere = host == null && node.host().equals(NodeLayout.LOOPBACK_HOST);
+            if (startsHere) {
+                startLocalNode(options, node);
+            }
+            String next = startsHere
+                    ? ""
+                    : "; copy %s to %s and run 'signonce init' and 'signonce start' in it"
+                            .formatted(deployment.getNodeDirectory(node), node.host());
+            options.output.printResult(
+                    Map.of("node", node, "directory", deployment.getNodeDirectory(node)),
+                    "Added " + node.name() + next);
+        }
+    }
+
+    @Command(name = "drain", description = "Move every shard off a node, and wait until that is done.")
+    void drainNode(
+            @Mixin OperatorOptions options, @Parameters(paramLabel = "NODE", description = NODE_HELP) String name)
+            throws IOException, InterruptedException {
+        try (OperatorAdmin admin = options.connect()) {
+            boolean isVoter = admin.drainNode(name).isVoter(name);
+            options.output.printResult(
+                    Map.of("drained", name, "voter", isVoter),
+                    "Drained " + name + (isVoter ? "; it remains a voter of the shard map until a node is added" : ""));
+        }
+    }
+
+    @Command(name = "remove", description = "Remove a drained node, and stop it if it runs on this machine.")
+    void removeNode(
+            @Mixin OperatorOptions options, @Parameters(paramLabel = "NODE", description = NODE_HELP) String name)
+            throws IOException, InterruptedException {
+        try (OperatorAdmin admin = options.connect();
+                LocalCluster cluster = LocalCluster.attach(options.getDirectory())) {
+            Deployment deployment = cluster.getDeployment();
+            NodeSpec node = deployment.getOperatorNode(options.getOperatorName(deployment), name);
+            admin.removeNode(name);
+            cluster.stopNodes(List.of(node));
+            deployment.withoutNode(node).saveManifest();
+            options.output.printResult(
+                    Map.of("removed", name),
+                    "Removed %s; %s can be deleted".formatted(name, deployment.getNodeDirectory(node)));
+        }
+    }
+
+    private static void startLocalNode(OperatorOptions options, NodeSpec node)
+            throws IOException, InterruptedException {
+        try (LocalCluster cluster = LocalCluster.attach(options.getDirectory())) {
+            if (cluster.findProcess(node).isEmpty()) {
+                cluster.startNode(node);
+            }
+            cluster.waitUntilReady(List.of(node), options.output::printProgress);
+        }
+    }
+}
