@@ -3,14 +3,14 @@ package org.signonce.cli;
 import org.signonce.cli.bench.BenchCommand;
 import org.signonce.cli.bench.CheckCommand;
 import org.signonce.cli.cluster.ClusterCommand;
+import org.signonce.cli.cluster.CommitteeCommand;
+import org.signonce.cli.cluster.NodeCommand;
+import org.signonce.cli.cluster.OperatorCommand;
+import org.signonce.cli.cluster.ProcessCommands;
+import org.signonce.cli.cluster.ShardCommand;
 import org.signonce.cli.demo.DemoCommand;
 import org.signonce.cli.evidence.EvidenceCommand;
 import org.signonce.cli.wallet.WalletCommand;
-import org.signonce.cli.cluster.ProcessCommands;
-import org.signonce.cli.cluster.ShardCommand;
-import org.signonce.cli.cluster.NodeCommand;
-import org.signonce.cli.cluster.OperatorCommand;
-import org.signonce.cli.cluster.CommitteeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,7 +29,11 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             CheckCommand.class,
             ProcessCommands.Init.class,
-            ProcessCommands.Start.class, ShardCommand.class, NodeCommand.class, OperatorCommand.class, CommitteeCommand.class,
+            ProcessCommands.Start.class,
+            ShardCommand.class,
+            NodeCommand.class,
+            OperatorCommand.class,
+            CommitteeCommand.class,
             VersionCommand.class,
         },
         footer = "%nIn a source checkout, 'signonce test' runs the format check, the linters and every test.",

@@ -66,8 +66,7 @@ class OutageTest {
         Tap tap = terminal.beginTap(10);
         Payment payment = wallet.pay(tap.getInvoice());
         Duration deadline = Terminal.DEFAULT_TAP_TIMEOUT;
-        TapResult result = assertTimeout(
-                TAP_TIMEOUT, () -> terminal.submit(tap, payment, deadline));
+        TapResult result = assertTimeout(TAP_TIMEOUT, () -> terminal.submit(tap, payment, deadline));
 
         assertThat(result.status()).isIn(TapResult.Status.REFUSED, TapResult.Status.TIMED_OUT);
         CLUSTER.getCluster().startAll(_ -> {});

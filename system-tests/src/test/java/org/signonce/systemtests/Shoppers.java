@@ -56,8 +56,8 @@ final class Shoppers {
 
     List<Payment> createConflicts(List<Payment> payments) {
         return payments.stream()
-                .map(payment ->
-                        createConflict(payment, payment.spend().owner(), payment.spend().paymentId()))
+                .map(payment -> createConflict(
+                        payment, payment.spend().owner(), payment.spend().paymentId()))
                 .toList();
     }
 }

@@ -49,8 +49,8 @@ final class VoteProbe implements AutoCloseable {
             answers.clear();
             answers.addAll(requestVotes(payments));
             return answers.stream()
-                    .allMatch(answer -> answer.equals(VOTED)
-                            || !RefusalCode.valueOf(answer).isRetryable());
+                    .allMatch(answer ->
+                            answer.equals(VOTED) || !RefusalCode.valueOf(answer).isRetryable());
         });
         return answers;
     }
