@@ -60,7 +60,17 @@ final class Ed25519 {
         }
     }
 
+    /**
+     * Applies the cofactored rule, which batch verification requires and BouncyCastle implements. The provider's faster,
+     * cofactorless rule accepts a subset of it that includes every honest signature.
+     */
     static boolean verify(PublicKey key, Hash digest, Signature signature) {
+        return verifyCofactorless(key, digest, signature)
+                || org.bouncycastle.math.ec.rfc8032.Ed25519.verify(
+                        signature.encode(), 0, key.point().encode(), 0, digest.encode(), 0, Hash.BYTES);
+    }
+
+    static boolean verifyCofactorless(PublicKey key, Hash digest, Signature signature) {
         Ed25519 instance = INSTANCE.get();
         byte[] encodedKey =
                 new ByteWriter(44).writeRaw(X509_PREFIX).write(key.point()).getBuffer();

@@ -5,13 +5,22 @@ import java.util.List;
 
 /** Verifies many signatures together. Each result equals that of {@link PublicKey#verify}. Not thread-safe. */
 public final class SignatureBatch {
-    private record Entry(PublicKey key, Hash digest, Signature signature) {}
+    /** Below this size, the doublings that a batch shares cost more than single verifications. */
+    private static final int MIN_VECTOR_BATCH_SIZE = 4;
 
-    private final List<Entry> entries = new ArrayList<>();
+    private static final ThreadLocal<VectorBatchVerifier> VERIFIER =
+            ThreadLocal.withInitial(() -> new VectorBatchVerifier());
+
+    private final List<SignedDigest> entries = new ArrayList<>();
+
+    /** Returns whether this process has measured vector verification to be faster, and uses it. */
+    public static boolean isVectorized() {
+        return VectorWarmUp.isComplete();
+    }
 
     /** Adds a signature and returns its index in the result of {@link #verify}. */
     public int add(PublicKey key, Hash digest, Signature signature) {
-        entries.add(new Entry(key, digest, signature));
+        entries.add(new SignedDigest(key, digest, signature));
         return entries.size() - 1;
     }
 
@@ -21,10 +30,25 @@ public final class SignatureBatch {
 
     public boolean[] verify() {
         boolean[] valid = new boolean[entries.size()];
+        if (valid.length >= MIN_VECTOR_BATCH_SIZE) {
+            VectorWarmUp.recordDemand(valid.length);
+            if (isVectorized()) {
+                proveValid(valid);
+            }
+        }
         for (int index = 0; index < valid.length; index++) {
-            Entry entry = entries.get(index);
-            valid[index] = entry.key.verify(entry.digest, entry.signature);
+            valid[index] = valid[index] || entries.get(index).verify();
         }
         return valid;
+    }
+
+    private void proveValid(boolean[] proven) {
+        int chunkCount = Math.ceilDiv(proven.length, VectorBatchVerifier.MAX_BATCH_SIZE);
+        int chunkSize = Math.ceilDiv(proven.length, chunkCount * VectorField.LANES) * VectorField.LANES;
+        for (int start = 0; start < proven.length; start += chunkSize) {
+            boolean[] chunk =
+                    VERIFIER.get().proveValid(entries.subList(start, Math.min(start + chunkSize, proven.length)));
+            System.arraycopy(chunk, 0, proven, start, chunk.length);
+        }
     }
 }

@@ -1,0 +1,101 @@
+package org.signonce.protocol.crypto;
+
+import static org.signonce.protocol.crypto.VectorField.LANES;
+import static org.signonce.protocol.crypto.VectorField.add;
+import static org.signonce.protocol.crypto.VectorField.allocate;
+import static org.signonce.protocol.crypto.VectorField.multiply;
+import static org.signonce.protocol.crypto.VectorField.square;
+import static org.signonce.protocol.crypto.VectorField.subtract;
+
+import java.math.BigInteger;
+
+/** Decompresses one point per lane, as in RFC 8032, section 5.1.3. Not thread-safe. */
+final class PointDecoder {
+    private static final long[] D = FieldLanes.createConstant(VectorPoint.CURVE_D);
+    private static final long[] SQRT_MINUS_ONE =
+            FieldLanes.createConstant(BigInteger.TWO.modPow(FieldLanes.MODULUS.shiftRight(2), FieldLanes.MODULUS));
+
+    private final long[] numerator = allocate();
+    private final long[] denominator = allocate();
+    private final long[] base = allocate();
+    private final long[] first = allocate();
+    private final long[] second = allocate();
+    private final long[] third = allocate();
+
+    /**
+     * Decodes one encoding per lane, each with a y below the modulus. Returns the bit mask of the lanes that are not on the
+     * curve; those lanes of {@code result} hold arbitrary field elements.
+     */
+    int decode(Hash[] encodings, VectorPoint result) {
+        for (int lane = 0; lane < LANES; lane++) {
+            Hash encoding = encodings[lane];
+            FieldLanes.set(
+                    result.y,
+                    lane,
+                    Long.reverseBytes(encoding.word0()),
+                    Long.reverseBytes(encoding.word1()),
+                    Long.reverseBytes(encoding.word2()),
+                    Long.reverseBytes(encoding.word3()));
+        }
+        int invalidLanes = solveForX(result.x, result.y);
+        for (int lane = 0; lane < LANES; lane++) {
+            boolean expectedOdd = (encodings[lane].word3() & 0x80) != 0;
+            if (FieldLanes.isOdd(result.x, lane) != expectedOdd) {
+                FieldLanes.negate(result.x, lane);
+                invalidLanes |= FieldLanes.isZero(result.x, lane) ? 1 << lane : 0;
+            }
+        }
+        result.completeAffine();
+        return invalidLanes;
+    }
+
+    /** Solves x^2 = (y^2 - 1) / (d y^2 + 1) and returns the mask of the lanes without a solution. */
+    private int solveForX(long[] x, long[] y) {
+        square(first, y);
+        subtract(numerator, first, VectorPoint.ONE);
+        multiply(denominator, first, D);
+        add(denominator, denominator, VectorPoint.ONE);
+        multiply(base, numerator, denominator);
+        raiseToRootExponent(x);
+        multiply(x, x, numerator);
+
+        square(first, x);
+        multiply(first, first, denominator);
+        add(second, first, numerator);
+        subtract(first, first, numerator);
+        multiply(third, x, SQRT_MINUS_ONE);
+        int invalidLanes = 0;
+        for (int lane = 0; lane < LANES; lane++) {
+            if (FieldLanes.isZero(second, lane)) {
+                FieldLanes.copy(x, third, lane);
+            } else if (!FieldLanes.isZero(first, lane)) {
+                invalidLanes |= 1 << lane;
+            }
+        }
+        return invalidLanes;
+    }
+
+    /** Computes base^(2^252 - 3). Each comment gives the n for which the line's result is base^(2^n - 1). */
+    private void raiseToRootExponent(long[] result) {
+        squareThenMultiply(first, base, 1, base); // 2
+        squareThenMultiply(second, first, 2, first); // 4
+        squareThenMultiply(first, second, 1, base); // 5
+        squareThenMultiply(second, first, 5, first); // 10
+        squareThenMultiply(first, second, 10, second); // 20
+        squareThenMultiply(third, first, 20, first); // 40
+        squareThenMultiply(first, third, 10, second); // 50
+        squareThenMultiply(second, first, 50, first); // 100
+        squareThenMultiply(third, second, 100, second); // 200
+        squareThenMultiply(second, third, 50, first); // 250
+        squareThenMultiply(result, second, 2, base);
+    }
+
+    /** {@code result} must not alias {@code factor}. */
+    private void squareThenMultiply(long[] result, long[] value, int squaringCount, long[] factor) {
+        square(result, value);
+        for (int index = 1; index < squaringCount; index++) {
+            square(result, result);
+        }
+        multiply(result, result, factor);
+    }
+}

@@ -1,0 +1,105 @@
+package org.signonce.protocol.crypto;
+
+import static org.signonce.protocol.crypto.VectorField.add;
+import static org.signonce.protocol.crypto.VectorField.allocate;
+import static org.signonce.protocol.crypto.VectorField.copy;
+import static org.signonce.protocol.crypto.VectorField.multiply;
+import static org.signonce.protocol.crypto.VectorField.square;
+import static org.signonce.protocol.crypto.VectorField.subtract;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+
+/**
+ * One Edwards25519 point per lane, in extended coordinates of magnitude 1. The formulas and their variable names are those
+ * of RFC 8032, section 5.1.4; they are complete, so they have no exceptional inputs.
+ */
+final class VectorPoint {
+    static final BigInteger CURVE_D =
+            BigInteger.valueOf(-121665).multiply(BigInteger.valueOf(121666).modInverse(FieldLanes.MODULUS));
+    static final long[] ONE = FieldLanes.createConstant(BigInteger.ONE);
+    private static final long[] TWICE_D = FieldLanes.createConstant(CURVE_D.shiftLeft(1));
+
+    /** A point prepared as the second operand of an addition: Y + X, Y - X, 2Z and 2dT, of magnitude at most 2. */
+    record Addend(long[] sum, long[] difference, long[] twiceZ, long[] scaledT) {
+        Addend() {
+            this(allocate(), allocate(), allocate(), allocate());
+        }
+    }
+
+    final long[] x = allocate();
+    final long[] y = allocate();
+    final long[] z = allocate();
+    final long[] t = allocate();
+
+    private final long[] e = allocate();
+    private final long[] f = allocate();
+    private final long[] g = allocate();
+    private final long[] h = allocate();
+
+    void setIdentity() {
+        Arrays.fill(x, 0);
+        Arrays.fill(t, 0);
+        copy(y, ONE);
+        copy(z, ONE);
+    }
+
+    /** Completes the point after {@link #x} and {@link #y} were set to affine coordinates. */
+    void completeAffine() {
+        copy(z, ONE);
+        multiply(t, x, y);
+    }
+
+    void prepareAddend(Addend result) {
+        add(result.sum, y, x);
+        subtract(result.difference, y, x);
+        add(result.twiceZ, z, z);
+        multiply(result.scaledT, t, TWICE_D);
+    }
+
+    void addPoint(Addend other) {
+        subtract(e, y, x);
+        add(h, y, x);
+        multiply(x, e, other.difference);
+        multiply(y, h, other.sum);
+        multiply(t, t, other.scaledT);
+        multiply(z, z, other.twiceZ);
+        subtract(e, y, x);
+        add(h, y, x);
+        subtract(f, z, t);
+        add(g, z, t);
+        multiplyTerms(true);
+    }
+
+    /** Multiplies by 2^{@code doublingCount}. */
+    void doubleRepeatedly(int doublingCount) {
+        for (int remaining = doublingCount; remaining > 0; remaining--) {
+            add(e, x, y);
+            square(x, x);
+            square(y, y);
+            square(z, z);
+            square(e, e);
+            add(h, x, y);
+            subtract(g, x, y);
+            subtract(e, h, e);
+            add(f, z, z);
+            add(f, f, g);
+            // The magnitudes are 3 for e and 4 for f. A doubling does not read t.
+            multiplyTerms(remaining == 1);
+        }
+    }
+
+    private void multiplyTerms(boolean needsT) {
+        multiply(x, e, f);
+        multiply(y, g, h);
+        multiply(z, f, g);
+        if (needsT) {
+            multiply(t, e, h);
+        }
+    }
+
+    boolean isIdentity(int lane) {
+        subtract(e, y, z);
+        return FieldLanes.isZero(x, lane) && FieldLanes.isZero(e, lane) && !FieldLanes.isZero(z, lane);
+    }
+}

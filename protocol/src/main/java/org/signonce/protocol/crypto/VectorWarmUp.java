@@ -1,0 +1,67 @@
+package org.signonce.protocol.crypto;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Decides whether this process uses {@link VectorBatchVerifier}. Vector API code is hundreds of times slower until the
+ * optimizing compiler has compiled it, and stays so without that compiler or without wide vectors. So a background thread
+ * runs it, at growing intervals, until it is measurably faster than single verification. Results never depend on this.
+ */
+final class VectorWarmUp {
+    /** A process that verifies fewer signatures in batches never pays for the compilation. */
+    private static final long DEMAND_THRESHOLD = 1000;
+
+    private static final int SAMPLE_SIZE = 32;
+    private static final long FIRST_DELAY_NANOS = 5_000_000L;
+    private static final long LAST_DELAY_NANOS = 600_000_000_000L;
+    private static final AtomicLong DEMAND = new AtomicLong();
+
+    private static volatile boolean complete;
+
+    private VectorWarmUp() {}
+
+    static boolean isComplete() {
+        return complete;
+    }
+
+    static void recordDemand(int signatureCount) {
+        if (DEMAND.get() >= DEMAND_THRESHOLD) {
+            return;
+        }
+        long previous = DEMAND.getAndAdd(signatureCount);
+        if (previous < DEMAND_THRESHOLD
+                && previous + signatureCount >= DEMAND_THRESHOLD
+                && ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()) {
+            Thread.ofPlatform().daemon().name("vector-warm-up").start(VectorWarmUp::measureUntilFaster);
+        }
+    }
+
+    private static void measureUntilFaster() {
+        SigningKey key = SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]);
+        SignedDigest signature = new SignedDigest(key.getPublicKey(), Hash.ZERO, key.sign(Hash.ZERO));
+        List<SignedDigest> sample = Collections.nCopies(SAMPLE_SIZE, signature);
+        VectorBatchVerifier verifier = new VectorBatchVerifier();
+        long bestSingleNanos = Long.MAX_VALUE;
+        for (long delayNanos = FIRST_DELAY_NANOS; delayNanos < LAST_DELAY_NANOS; delayNanos += delayNanos / 4) {
+            for (SignedDigest entry : sample) {
+                bestSingleNanos = Math.min(bestSingleNanos, measureNanos(entry::verify));
+            }
+            if (measureNanos(() -> verifier.proveValid(sample)[0]) < bestSingleNanos * SAMPLE_SIZE * 3 / 4) {
+                complete = true;
+                return;
+            }
+            LockSupport.parkNanos(delayNanos);
+        }
+    }
+
+    private static long measureNanos(java.util.function.BooleanSupplier verification) {
+        long startNanos = System.nanoTime();
+        if (!verification.getAsBoolean()) {
+            throw new IllegalStateException("a valid sample signature failed verification");
+        }
+        return System.nanoTime() - startNanos;
+    }
+}

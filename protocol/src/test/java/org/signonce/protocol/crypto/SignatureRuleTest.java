@@ -1,0 +1,198 @@
+package org.signonce.protocol.crypto;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.ReferenceCurve.Point;
+
+/** Compares the batch verifier, the provider and BouncyCastle with the documented acceptance rule. */
+class SignatureRuleTest {
+    private record Case(String name, SignedDigest entry, boolean expected) {}
+
+    private final Random random = new Random(25519);
+    private final VectorBatchVerifier verifier = new VectorBatchVerifier();
+
+    private SignedDigest createValid() {
+        SigningKey key = SigningKey.generate(random);
+        Hash digest = Hash.createRandom(random);
+        return new SignedDigest(key.getPublicKey(), digest, key.sign(digest));
+    }
+
+    private static SignedDigest addToScalar(SignedDigest entry, BigInteger addend) {
+        Hash scalar = ReferenceCurve.toLittleEndian(
+                ReferenceCurve.fromLittleEndian(entry.signature().scalar().encode())
+                        .add(addend));
+        return new SignedDigest(
+                entry.key(), entry.digest(), new Signature(entry.signature().commitment(), scalar));
+    }
+
+    private static boolean verifyWithBouncyCastle(SignedDigest entry) {
+        return org.bouncycastle.math.ec.rfc8032.Ed25519.verify(
+                entry.signature().encode(),
+                0,
+                entry.key().point().encode(),
+                0,
+                entry.digest().encode(),
+                0,
+                Hash.BYTES);
+    }
+
+    private List<Case> createEdgeCases() {
+        BigInteger secret = new BigInteger(250, random);
+        BigInteger nonce = new BigInteger(250, random);
+        Point key = ReferenceCurve.BASE.multiply(secret);
+        Point commitment = ReferenceCurve.BASE.multiply(nonce);
+        Hash digest = Hash.createRandom(random);
+        List<Case> cases = new ArrayList<>();
+        Point torsion = ReferenceCurve.IDENTITY;
+        for (int multiple = 0; multiple < 8; multiple++) {
+            cases.add(new Case(
+                    "mixed_order_key_" + multiple,
+                    ReferenceCurve.sign(secret, key.add(torsion).encode(), nonce, commitment.encode(), digest),
+                    true));
+            cases.add(new Case(
+                    "mixed_order_r_" + multiple,
+                    ReferenceCurve.sign(
+                            secret, key.encode(), nonce, commitment.add(torsion).encode(), digest),
+                    true));
+            cases.add(new Case(
+                    "small_order_r_" + multiple,
+                    ReferenceCurve.sign(secret, key.encode(), BigInteger.ZERO, torsion.encode(), digest),
+                    true));
+            torsion = torsion.add(ReferenceCurve.ORDER_8);
+        }
+        BigInteger p = ReferenceCurve.P;
+        List<BigInteger> nonCanonical = List.of(
+                p,
+                p.setBit(255),
+                p.add(BigInteger.ONE),
+                BigInteger.ONE.setBit(255),
+                p.subtract(BigInteger.ONE).setBit(255));
+        for (BigInteger encoding : nonCanonical) {
+            cases.add(new Case(
+                    "non_canonical_r_" + nonCanonical.indexOf(encoding),
+                    ReferenceCurve.sign(
+                            secret, key.encode(), BigInteger.ZERO, ReferenceCurve.toLittleEndian(encoding), digest),
+                    false));
+        }
+        Hash offCurve = ReferenceCurve.toLittleEndian(BigInteger.TWO);
+        cases.add(new Case("off_curve_r", ReferenceCurve.sign(secret, key.encode(), nonce, offCurve, digest), false));
+        cases.add(new Case(
+                "off_curve_key",
+                ReferenceCurve.sign(BigInteger.ZERO, offCurve, nonce, commitment.encode(), digest),
+                false));
+        cases.add(new Case("unreduced_s", addToScalar(createValid(), ReferenceCurve.ORDER), false));
+        cases.add(new Case("wrong_s", addToScalar(createValid(), BigInteger.ONE), false));
+        return cases;
+    }
+
+    @Test
+    void allVerifiersAgreeOnThePublishedEdgeCases() throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (Case edge : createEdgeCases()) {
+            SignedDigest entry = edge.entry;
+            assertThat(entry.verify()).as(edge.name).isEqualTo(edge.expected);
+            assertThat(verifyWithBouncyCastle(entry)).as(edge.name).isEqualTo(edge.expected);
+            assertThat(verifier.proveValid(List.of(entry))[0]).as(edge.name).isEqualTo(edge.expected);
+            text.append("%s %s %s %s %s\n"
+                    .formatted(
+                            edge.name,
+                            entry.key(),
+                            entry.digest(),
+                            entry.signature(),
+                            edge.expected ? "valid" : "invalid"));
+        }
+        Files.writeString(Path.of("target/signature-vectors.txt"), text);
+        assertThat(text.toString()).isEqualTo(Files.readString(Path.of("../docs/protocol/signature-vectors.txt")));
+    }
+
+    @Test
+    void rejectsSmallOrderAndNonCanonicalKeys() {
+        Point torsion = ReferenceCurve.IDENTITY;
+        for (int multiple = 0; multiple < 8; multiple++) {
+            Hash encoding = torsion.encode();
+            assertThatThrownBy(() -> new PublicKey(encoding)).hasMessageContaining("small order");
+            torsion = torsion.add(ReferenceCurve.ORDER_8);
+        }
+        for (int excess = 0; excess < 19; excess++) {
+            Hash encoding = ReferenceCurve.toLittleEndian(ReferenceCurve.P.add(BigInteger.valueOf(excess)));
+            assertThatThrownBy(() -> new PublicKey(encoding)).hasMessageContaining("non-canonical");
+        }
+    }
+
+    @Test
+    void provesValidBatchesOfEverySize() {
+        List<SignedDigest> entries = Stream.generate(this::createValid)
+                .limit(VectorBatchVerifier.MAX_BATCH_SIZE)
+                .toList();
+        for (int size = entries.size(); size > 0; size--) {
+            assertThat(verifier.proveValid(entries.subList(0, size)))
+                    .hasSize(size)
+                    .containsOnly(true);
+        }
+    }
+
+    @Test
+    void neverProvesACorruptedSignatureAndStillProvesTheOtherLanes() {
+        List<SignedDigest> valid = Stream.generate(this::createValid).limit(20).toList();
+        for (int bit = 0; bit < 8 * (Signature.BYTES + 2 * Hash.BYTES); bit++) {
+            int corruptedIndex = random.nextInt(valid.size());
+            SignedDigest entry = valid.get(corruptedIndex);
+            byte[] bytes = new ByteWriter()
+                    .write(entry.signature())
+                    .write(entry.key().point())
+                    .write(entry.digest())
+                    .toByteArray();
+            bytes[bit / 8] ^= (byte) (1 << (bit % 8));
+            List<SignedDigest> entries = new ArrayList<>(valid);
+            entries.set(
+                    corruptedIndex,
+                    new SignedDigest(
+                            new PublicKey(Hash.fromBytes(bytes, 64)),
+                            Hash.fromBytes(bytes, 96),
+                            Signature.fromBytes(bytes)));
+            boolean[] proven = verifier.proveValid(entries);
+            assertThat(proven[corruptedIndex]).as("bit %d", bit).isFalse();
+            assertThat(entries.get(corruptedIndex).verify()).as("bit %d", bit).isFalse();
+            for (int index = 0; index < proven.length; index++) {
+                assertThat(proven[index] || (index - corruptedIndex) % VectorField.LANES == 0)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void rejectsErrorsThatCancelInAnUnweightedSum() {
+        List<SignedDigest> entries = new ArrayList<>(
+                Stream.generate(this::createValid).limit(VectorField.LANES + 1).toList());
+        entries.set(0, addToScalar(entries.getFirst(), BigInteger.ONE));
+        entries.set(VectorField.LANES, addToScalar(entries.getLast(), BigInteger.ONE.negate()));
+        boolean[] proven = verifier.proveValid(entries);
+        assertThat(List.of(proven[0], proven[VectorField.LANES])).containsOnly(false);
+    }
+
+    @Test
+    void signatureBatchReportsExactlyTheInvalidSignaturesBeforeAndAfterWarmUp() {
+        List<SignedDigest> valid = Stream.generate(this::createValid).limit(300).toList();
+        for (int round = 0; round < 60; round++) {
+            SignatureBatch batch = new SignatureBatch();
+            boolean[] expected = new boolean[random.nextInt(valid.size())];
+            for (int index = 0; index < expected.length; index++) {
+                expected[index] = random.nextInt(50) > 0;
+                SignedDigest entry = valid.get(index);
+                batch.add(entry.key(), expected[index] ? entry.digest() : Hash.ZERO, entry.signature());
+            }
+            assertThat(batch.verify()).isEqualTo(expected);
+        }
+    }
+}
