@@ -62,9 +62,7 @@ public final class ExpiryService {
         store.raiseFloor(ledgerTimeMillis);
         for (Replica replica : replicas.getReplicas()) {
             ShardPrimary primary = replica.getPrimary();
-            // A shard without locks has nothing to delete, so an idle node need not write.
-            if (primary != null
-                    && store.getTable().countLocks(replica.getShardId().range()) > 0) {
+            if (primary != null) {
                 primary.writeEmpty();
             }
         }

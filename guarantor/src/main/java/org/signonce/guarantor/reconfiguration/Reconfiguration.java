@@ -60,7 +60,15 @@ final class Reconfiguration {
         minLockHeight = reopenHeight;
         readMap(map -> {
             beginSeal();
-            survey(map, MemberMethods.SEAL, List.of(), _ -> install(map, List.of()));
+            survey(map, MemberMethods.SEAL, List.of(), surveys -> {
+                if (surveys.stream().anyMatch(ParentSurvey::isReadable)) {
+                    // Such a shard may have voted for a lock of minLockHeight until this seal.
+                    attempt.finish(
+                            new ReconfigurationResult.Failed(null, "the shard has its records and needs a failover"));
+                } else {
+                    install(map, List.of());
+                }
+            });
         });
     }
 

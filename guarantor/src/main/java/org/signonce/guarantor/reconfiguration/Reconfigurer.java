@@ -33,7 +33,7 @@ public final class Reconfigurer {
     /**
      * Replaces parents whose records are lost by empty shards that serve only locks created from {@code minLockHeight} on.
      * The caller must have stopped or sealed the parents' members, and then have obtained a height that the ledger had not
-     * yet reached: no vote for such a lock can exist.
+     * yet reached: no vote for such a lock can exist. The attempt fails if a parent turns out to be readable.
      */
     public Cancellable reopen(
             ReconfigurationPlan plan,

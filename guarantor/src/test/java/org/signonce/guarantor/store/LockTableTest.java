@@ -1,0 +1,108 @@
+package org.signonce.guarantor.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+
+class LockTableTest {
+    private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
+    /** Spans four segments. */
+    private static final long KEY_LIMIT = 4 << 20;
+
+    private final Random random = new Random(1);
+    private final LockTable source = new LockTable(NETWORK_ID, 1);
+    private final LockTable target = new LockTable(NETWORK_ID, 2);
+    private final List<LockKey> keys = IntStream.range(0, 2_000)
+            .mapToObj(_ -> new LockKey(random.nextLong(KEY_LIMIT), random.nextLong(), random.nextLong()))
+            .toList();
+    private final Map<LockKey, Long> nextOffsets = new HashMap<>();
+
+    @Test
+    void copiesARangeWhileItChangesAndThenOnlyTheChanges() {
+        KeyRange range = new KeyRange(300_000, 3_000_000);
+        addRandomSpends(20_000);
+        long firstSequence = source.getSequence();
+
+        copyPass(range, 0, () -> addRandomSpends(1));
+        assertThat(target.summarize(range, 0).covers(source.summarize(range, 0)))
+                .isFalse();
+        int deltaLockCount = copyPass(range, firstSequence, () -> {});
+
+        assertThat(deltaLockCount).isBetween(1, 200);
+        assertThat(target.summarize(KeyRange.ALL, 0)).isEqualTo(source.summarize(range, 0));
+        assertOffsets(target, key -> range.contains(key.partitionKey()));
+    }
+
+    @Test
+    void sweepsOnlyLocksOfTheRangeBelowTheFloorAndReusesTheirSlots() {
+        KeyRange range = new KeyRange(300_000, 3_000_000);
+        addRandomSpends(20_000);
+
+        for (KeyRange remaining = range; remaining != null; ) {
+            remaining = source.sweep(remaining, 50, 1_000, 100);
+        }
+
+        nextOffsets.keySet().removeIf(key -> range.contains(key.partitionKey()) && getFallbackTimeMillis(key) < 50);
+        assertOffsets(source, _ -> true);
+        source.sweep(KeyRange.ALL, 0, 1_000, Integer.MAX_VALUE);
+        assertThat(source.findLock(keys.getFirst()).getRecordCount()).isEqualTo(LockState.MIN_EXACT_RECORDS);
+        addRandomSpends(20_000);
+        assertOffsets(source, _ -> true);
+    }
+
+    @Test
+    void removesARangeThatEndsInsideASegment() {
+        KeyRange range = new KeyRange(300_000, 3_000_000);
+        addRandomSpends(10_000);
+
+        source.removeRange(range);
+
+        assertOffsets(source, key -> !range.contains(key.partitionKey()));
+    }
+
+    /** A tenth of the spends are of the first lock, whose state then stays decoded. */
+    private void addRandomSpends(int spendCount) {
+        for (int count = 0; count < spendCount; count++) {
+            LockKey key = keys.get(random.nextInt(10) == 0 ? 0 : random.nextInt(keys.size()));
+            long end = nextOffsets.merge(key, 10L, Long::sum);
+            SpendRecord.Range range = new SpendRecord.Range(key, getFallbackTimeMillis(key), end - 10, end);
+            source.addSpend(new SpendRecord(Hash.createRandom(random), List.of(range)), 0);
+        }
+    }
+
+    private long getFallbackTimeMillis(LockKey key) {
+        return key.equals(keys.getFirst()) ? 100 : Math.floorMod(key.idLow(), 100);
+    }
+
+    private int copyPass(KeyRange range, long afterSequence, Runnable betweenPages) {
+        int lockCount = 0;
+        for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+            LockPage page = source.readPage(range, afterSequence, cursor, 4_096, 0);
+            target.addLocks(page.locks());
+            lockCount += page.locks().lockCount();
+            cursor = page.next();
+            betweenPages.run();
+        }
+        return lockCount;
+    }
+
+    private void assertOffsets(LockTable table, Predicate<LockKey> isExpected) {
+        long expectedAmount = 0;
+        for (LockKey key : keys) {
+            LockState state = table.findLock(key);
+            long expectedOffset = isExpected.test(key) ? nextOffsets.getOrDefault(key, 0L) : 0;
+            assertThat(state == null ? 0 : state.getNextOffset()).isEqualTo(expectedOffset);
+            expectedAmount += expectedOffset;
+        }
+        assertThat(table.summarize(KeyRange.ALL, 0).coveredAmount()).isEqualTo(expectedAmount);
+    }
+}

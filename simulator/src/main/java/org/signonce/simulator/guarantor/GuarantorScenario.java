@@ -1,0 +1,97 @@
+package org.signonce.simulator.guarantor;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.signonce.guarantor.control.ControllerConfig;
+import org.signonce.protocol.Payment;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.simulated.DelayRange;
+import org.signonce.runtime.simulated.SimulatedNetwork;
+import org.signonce.runtime.simulated.Simulation;
+import org.signonce.runtime.simulated.SimulationFailure;
+import org.signonce.simulator.Counters;
+
+/**
+ * One seeded run of one operator with its production controller, under faults, competing drivers and a cheating sender.
+ * Safety is checked at every vote. When the faults stop, every shard must sign again and refuse a conflicting spend for
+ * each vote of the run.
+ */
+public final class GuarantorScenario {
+    private static final Duration FAULT_PERIOD = Duration.ofSeconds(8);
+    private static final int MAX_RECOVERY_ATTEMPTS = 30;
+    private static final ControllerConfig CONTROLLER_CONFIG =
+            new ControllerConfig(3, 100, 400, 20_000, 2_000, 5_000, 2);
+
+    private final SimulatedOperator operator;
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final Counters counters = new Counters();
+    private boolean faultsActive = true;
+
+    /** Prepares a run whose node processes get their environments through {@code nodeDecorator}. */
+    public GuarantorScenario(long seed, UnaryOperator<Environment> nodeDecorator) {
+        operator = new SimulatedOperator(
+                seed, 4 + Math.floorMod(seed, 3), 1 + Math.floorMod(seed, 2), CONTROLLER_CONFIG, nodeDecorator);
+        simulation = operator.getSimulation();
+        random = simulation.getRandom();
+    }
+
+    /** Runs {@code seed} and returns counts of what happened; throws {@link SimulationFailure} on a violation. */
+    public static Map<String, Long> runSeed(long seed) {
+        return new GuarantorScenario(seed, UnaryOperator.identity()).run();
+    }
+
+    public Map<String, Long> run() {
+        OperatorFaults faults = new OperatorFaults(operator, counters);
+        CheatingSender sender = new CheatingSender(operator);
+        setUnreliability(random.nextInt(3) * 0.01);
+        repeatDuringFaults(50, sender::sendRandomPayment);
+        repeatDuringFaults(random.nextLong(400, 2_500), faults::injectFault);
+        repeatDuringFaults(random.nextLong(60, 2_000), new RandomDriver(operator, counters)::startReconfiguration);
+        simulation.runFor(FAULT_PERIOD);
+
+        faultsActive = false;
+        setUnreliability(0);
+        if (random.nextBoolean()) {
+            faults.cutAllPower();
+        }
+        checkRecovery(sender);
+        counters.add("votes", operator.getMonitor().getVotedPayments().size());
+        counters.add("conflict_refusals", operator.getMonitor().getConflictRefusalCount());
+        counters.add("activations", operator.getShardMap().getMap().version() - 1);
+        counters.add("events", simulation.getEventCount());
+        return counters.toMap();
+    }
+
+    private void checkRecovery(CheatingSender sender) {
+        List<Payment> probes = operator.getMonitor().getVotedPayments().stream()
+                .map(sender::createConflictingPayment)
+                .toList();
+        sender.requestUntilAnswered(probes, MAX_RECOVERY_ATTEMPTS);
+        List<Payment> honestPayments = sender.createHonestPayments();
+        int voteCount = sender.requestUntilAnswered(honestPayments, MAX_RECOVERY_ATTEMPTS);
+        if (voteCount != honestPayments.size()) {
+            throw simulation.createFailure(
+                    "liveness: %d of %d honest payments got a vote".formatted(voteCount, honestPayments.size()), null);
+        }
+    }
+
+    private void setUnreliability(double probability) {
+        SimulatedNetwork network = simulation.getNetwork();
+        network.setLossProbability(probability / 4);
+        network.setDuplicateProbability(probability * 2);
+        network.setReordering(probability * 2, DelayRange.ofMillis(1, 400));
+    }
+
+    private void repeatDuringFaults(long maxIntervalMillis, Runnable action) {
+        simulation.schedule(Duration.ofMillis(random.nextLong(maxIntervalMillis)), () -> {
+            if (faultsActive) {
+                action.run();
+                repeatDuringFaults(maxIntervalMillis, action);
+            }
+        });
+    }
+}

@@ -1,0 +1,105 @@
+package org.signonce.simulator.guarantor;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.signonce.protocol.BatchHeader;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockProof;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedHeader;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.TimeReply;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.simulated.Simulation;
+
+/** Creates proven locks and signed payments for a network of one operator, without a ledger. */
+public final class PaymentFactory {
+    public static final long BATCH_INTERVAL_MILLIS = 1_000;
+    private static final long LOCK_AMOUNT = 1_000_000;
+    private static final long LOCK_LIFETIME_MILLIS = 86_400_000;
+
+    /** A lock with its owner's key. */
+    public record OwnedLock(SigningKey ownerKey, Hash id, ProvenLock provenLock) {}
+
+    private final RandomGenerator random;
+    private final SigningKey ledgerKey;
+    private final NetworkParameters parameters;
+
+    public PaymentFactory(long seed) {
+        random = new SplittableRandom(seed);
+        ledgerKey = createKey();
+        parameters = new NetworkParameters(
+                new NetworkId(Hash.createRandom(random)),
+                ledgerKey.getPublicKey(),
+                ledgerKey.getPublicKey(),
+                Simulation.START_WALL_MILLIS,
+                BATCH_INTERVAL_MILLIS,
+                1,
+                3 * BATCH_INTERVAL_MILLIS,
+                LOCK_LIFETIME_MILLIS);
+    }
+
+    public NetworkParameters getParameters() {
+        return parameters;
+    }
+
+    public SigningKey createKey() {
+        return SigningKey.generate(random);
+    }
+
+    public TimeReply signTime(Hash nonce, long height) {
+        return TimeReply.sign(parameters.networkId(), nonce, height, ledgerKey);
+    }
+
+    /** Creates a lock of a new owner that outlives any simulation. */
+    public OwnedLock createLock() {
+        return createLock(createKey(), 0, LOCK_LIFETIME_MILLIS);
+    }
+
+    /** Creates a lock in the batch at {@code height} whose fallback time is {@code lifetimeMillis} after the genesis. */
+    public OwnedLock createLock(SigningKey ownerKey, long height, long lifetimeMillis) {
+        LockTerms terms = new LockTerms(ownerKey.getPublicKey(), 0, parameters.genesisTimeMillis() + lifetimeMillis);
+        Lock lock = new Lock(terms, LOCK_AMOUNT, Hash.createRandom(random));
+        Hash lockId = lock.computeId(parameters.networkId());
+        MerkleTree tree = MerkleTree.build(parameters.networkId(), List.of(lockId));
+        BatchHeader header =
+                new BatchHeader(height, parameters.getBatchTimeMillis(height), Hash.ZERO, tree.getRoot(), Hash.ZERO);
+        SignedHeader signedHeader =
+                SignedHeader.sign(parameters.networkId(), header, SignedHeader.Status.CONFIRMED, ledgerKey);
+        return new OwnedLock(ownerKey, lockId, new ProvenLock(lock, new LockProof(tree.getPath(0), signedHeader)));
+    }
+
+    /** Creates a payment with a new payment ID, so two calls with equal arguments return conflicting payments. */
+    public Payment createPayment(OwnedLock lock, long offset, long amount) {
+        return createPayment(List.of(lock), offset, amount);
+    }
+
+    /** Creates a payment of the same range of each of {@code locks}, which have one owner. */
+    public Payment createPayment(List<OwnedLock> locks, long offset, long amount) {
+        List<OwnedLock> sorted =
+                locks.stream().sorted(Comparator.comparing(OwnedLock::id)).toList();
+        SigningKey ownerKey = sorted.getFirst().ownerKey();
+        Spend spend = new Spend(
+                parameters.networkId(),
+                ownerKey.getPublicKey(),
+                0,
+                sorted.stream()
+                        .map(lock -> new Input(lock.id(), offset, amount))
+                        .toList(),
+                new Payee.Account(parameters.issuerKey()),
+                PaymentId.createRandom(1, random));
+        return new Payment(
+                spend.sign(ownerKey), sorted.stream().map(OwnedLock::provenLock).toList());
+    }
+}

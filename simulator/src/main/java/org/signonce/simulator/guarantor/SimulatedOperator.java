@@ -1,0 +1,184 @@
+package org.signonce.simulator.guarantor;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.GuarantorNode;
+import org.signonce.guarantor.control.Controller;
+import org.signonce.guarantor.control.ControllerConfig;
+import org.signonce.guarantor.map.NodeEntry;
+import org.signonce.guarantor.map.ShardMap;
+import org.signonce.guarantor.map.ShardMapStore;
+import org.signonce.guarantor.reconfiguration.Reconfigurer;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+import org.signonce.simulator.SimulatedShardMap;
+
+/**
+ * The production nodes of one operator on simulated machines, with a shard map register, a source of ledger time and a
+ * {@link SignOnceMonitor}.
+ */
+public final class SimulatedOperator {
+    /** Pages of about two locks and early checkpoints, so that short runs cover both. */
+    private static final GuarantorConfig CONFIG = new GuarantorConfig(1_024, 1_000, 2, 500, 150, 2_000, 4_000);
+
+    private static final String ORGANIZATION = "operator";
+    private static final int PORT = 7000;
+
+    private record NodeProcess(Environment environment, GuarantorNode node, ShardMapStore store) {}
+
+    private final PaymentFactory payments;
+    private final Simulation simulation;
+    private final SigningKey operatorKey;
+    private final NetworkDirectory directory;
+    private final SimulatedShardMap shardMap;
+    private final SignOnceMonitor monitor;
+    private final UnaryOperator<Environment> nodeDecorator;
+    private final @Nullable ControllerConfig controllerConfig;
+    private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
+    private final Map<String, NodeProcess> processes = new HashMap<>();
+
+    /**
+     * Starts the nodes {@code n0}, {@code n1} and so on, whose shards have no members yet.
+     *
+     * @param controllerConfig null to run no controllers, so that only the caller reconfigures shards
+     * @param nodeDecorator wraps the environment of each node process
+     */
+    public SimulatedOperator(
+            long seed,
+            int nodeCount,
+            int shardCount,
+            @Nullable ControllerConfig controllerConfig,
+            UnaryOperator<Environment> nodeDecorator) {
+        this.controllerConfig = controllerConfig;
+        this.nodeDecorator = nodeDecorator;
+        payments = new PaymentFactory(seed);
+        simulation = new Simulation(seed, payments.getParameters().networkId());
+        operatorKey = payments.createKey();
+        monitor = new SignOnceMonitor(simulation);
+        List<NodeEntry> entries = new ArrayList<>();
+        for (int index = 0; index < nodeCount; index++) {
+            String nodeId = "n" + index;
+            machines.put(nodeId, addMachine(nodeId));
+            entries.add(new NodeEntry(nodeId, getMachine(nodeId).getEndpoint(), false));
+        }
+        shardMap = new SimulatedShardMap(
+                simulation, ORGANIZATION, ShardMap.createGenesis(entries, List.of(0), shardCount));
+        List<Endpoint> endpoints = entries.stream().map(NodeEntry::endpoint).toList();
+        directory = new NetworkDirectory(
+                payments.getParameters(),
+                List.of(),
+                List.of(new NetworkDirectory.Operator(ORGANIZATION, operatorKey.getPublicKey(), endpoints)),
+                List.of(new Committee(0, List.of(operatorKey.getPublicKey()), 1)),
+                List.of(new NetworkDirectory.LedgerPartition(startLedgerClock(), null)),
+                List.of(),
+                List.of());
+        for (String nodeId : machines.keySet()) {
+            installEmptyDisk(nodeId);
+            startNode(nodeId);
+        }
+    }
+
+    /** Adds a machine of the operator's organization that is not in the shard map. */
+    public SimulatedMachine addMachine(String host) {
+        return simulation.addMachine(new Endpoint(ORGANIZATION, host, PORT));
+    }
+
+    public void startNode(String nodeId) {
+        startNode(nodeId, getMachine(nodeId));
+    }
+
+    /** Starts a process that calls itself {@code nodeId} on {@code machine}. */
+    public void startNode(String nodeId, SimulatedMachine machine) {
+        machine.boot(environment -> {
+            SimulatedShardMap.Client store = shardMap.createClient(environment);
+            GuarantorNode node =
+                    new GuarantorNode(nodeDecorator.apply(environment), CONFIG, directory, nodeId, operatorKey, store);
+            node.start();
+            processes.put(nodeId, new NodeProcess(environment, node, store));
+            if (controllerConfig != null) {
+                new Controller(environment, controllerConfig, store, store::isLeader, List.of(0)).start();
+            }
+        });
+    }
+
+    /** Gives a stopped node a new, initialized disk. */
+    public void installEmptyDisk(String nodeId) {
+        SimulatedMachine machine = getMachine(nodeId);
+        machine.replaceDisk(new SimulatedDisk());
+        GuarantorNode.initialize(machine.boot().getStorage());
+        machine.kill();
+    }
+
+    public List<String> getNodeIds() {
+        return List.copyOf(machines.keySet());
+    }
+
+    public SimulatedMachine getMachine(String nodeId) {
+        return Objects.requireNonNull(machines.get(nodeId), nodeId);
+    }
+
+    /** Returns the latest process that started as {@code nodeId}. */
+    public GuarantorNode getNode(String nodeId) {
+        return Objects.requireNonNull(processes.get(nodeId), nodeId).node();
+    }
+
+    /** Runs {@code driver} in the latest process of {@code nodeId}, so that it pauses and crashes with that process. */
+    public void runDriver(String nodeId, Consumer<Reconfigurer> driver) {
+        NodeProcess process = Objects.requireNonNull(processes.get(nodeId), nodeId);
+        process.environment().execute(() -> driver.accept(new Reconfigurer(process.environment(), process.store())));
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    public PaymentFactory getPayments() {
+        return payments;
+    }
+
+    public SimulatedShardMap getShardMap() {
+        return shardMap;
+    }
+
+    public SignOnceMonitor getMonitor() {
+        return monitor;
+    }
+
+    public NetworkDirectory getDirectory() {
+        return directory;
+    }
+
+    public PublicKey getOperatorKey() {
+        return operatorKey.getPublicKey();
+    }
+
+    public long getLedgerHeight() {
+        return simulation.getNowNanos() / 1_000_000 / PaymentFactory.BATCH_INTERVAL_MILLIS;
+    }
+
+    private Endpoint startLedgerClock() {
+        SimulatedMachine machine = simulation.addMachine(new Endpoint("ledger", "ledger", PORT));
+        machine.boot()
+                .getNetwork()
+                .register(
+                        LedgerMethods.GET_TIME,
+                        (_, nonce, responder) -> responder.respond(payments.signTime(nonce, getLedgerHeight())));
+        return machine.getEndpoint();
+    }
+}

@@ -1,0 +1,32 @@
+package org.signonce.simulator.guarantor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class GuarantorScenarioTest {
+    private static final int SEED_COUNT = 150;
+
+    @Test
+    void neverSignsTwiceAndRecoversUnderRandomFaults() {
+        Map<String, Long> totals = new TreeMap<>();
+
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            GuarantorScenario.runSeed(seed).forEach((name, count) -> totals.merge(name, count, Long::sum));
+        }
+
+        assertThat(totals.keySet())
+                .filteredOn(name -> name.startsWith("fault."))
+                .hasSameSizeAs(OperatorFaults.Kind.values());
+        assertThat(List.of("votes", "conflict_refusals", "splits", "merges", "moves"))
+                .allSatisfy(name -> assertThat(totals.get(name)).as(name).isGreaterThan(20));
+    }
+
+    @Test
+    void repeatsAnExecutionFromItsSeed() {
+        assertThat(GuarantorScenario.runSeed(7)).isEqualTo(GuarantorScenario.runSeed(7));
+    }
+}

@@ -1,0 +1,158 @@
+package org.signonce.simulator.guarantor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.map.ShardMap;
+import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
+import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
+import org.signonce.guarantor.reconfiguration.Reconfigurer;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.Simulation;
+
+/** A four-node operator with one shard on {@code n0}, {@code n1} and {@code n2}, and blocking calls to drive it. */
+abstract class OperatorFixture {
+    static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    final SimulatedOperator operator = new SimulatedOperator(1, 4, 1, null, this::decorateNode);
+    final Simulation simulation = operator.getSimulation();
+    final PaymentFactory payments = operator.getPayments();
+    final Environment driverEnvironment = operator.addMachine("driver").boot();
+    final Reconfigurer reconfigurer =
+            new Reconfigurer(driverEnvironment, operator.getShardMap().createClient(driverEnvironment));
+    final GuarantorClient client =
+            new GuarantorClient(simulation.addClientMachine("client").boot(), operator.getDirectory());
+    final PaymentFactory.OwnedLock lock = payments.createLock();
+    final Payment payment = payments.createPayment(lock, 0, 100);
+    final Payment conflictingPayment = payments.createPayment(lock, 50, 100);
+
+    @BeforeEach
+    void activateShard() {
+        moveShard("n0", "n1", "n2");
+    }
+
+    Environment decorateNode(Environment environment) {
+        return environment;
+    }
+
+    ShardMap getMap() {
+        return operator.getShardMap().getMap();
+    }
+
+    ShardConfiguration getShard() {
+        return getMap().shards().getFirst();
+    }
+
+    ReconfigurationResult reconfigure(ReconfigurationPlan plan) {
+        return simulation.await(callback -> reconfigurer.reconfigure(plan, _ -> {}, callback));
+    }
+
+    ReconfigurationResult tryMoveShard(String... nodeIds) {
+        return reconfigure(ReconfigurationPlan.createFailover(getShard(), List.of(nodeIds)));
+    }
+
+    void moveShard(String... nodeIds) {
+        assertThat(tryMoveShard(nodeIds)).isInstanceOf(ReconfigurationResult.Activated.class);
+        client.prefetch(operator.getOperatorKey());
+        simulation.runFor(Duration.ofMillis(20));
+    }
+
+    void restartNodes(String... nodeIds) {
+        for (String nodeId : nodeIds) {
+            restartNode(nodeId, operator.getMachine(nodeId).getDisk());
+        }
+    }
+
+    /** Cuts the node's power and starts it on {@code disk}. */
+    void restartNode(String nodeId, SimulatedDisk disk) {
+        operator.getMachine(nodeId).losePower();
+        operator.getMachine(nodeId).replaceDisk(disk);
+        operator.startNode(nodeId);
+        simulation.runFor(Duration.ofMillis(20));
+    }
+
+    void restartWithEmptyDisk(String nodeId) {
+        operator.getMachine(nodeId).losePower();
+        operator.installEmptyDisk(nodeId);
+        operator.startNode(nodeId);
+    }
+
+    SimulatedDisk backUpDisk(String nodeId) {
+        return operator.getMachine(nodeId).getDisk().copyDurable();
+    }
+
+    <Q, R> CallResult<R> call(String nodeId, Method<Q, R> method, Q request) {
+        return call(operator.getMachine(nodeId).getEndpoint(), method, request);
+    }
+
+    <Q, R> CallResult<R> call(Endpoint endpoint, Method<Q, R> method, Q request) {
+        return simulation.await(
+                callback -> driverEnvironment.getNetwork().call(endpoint, method, request, TIMEOUT, callback));
+    }
+
+    /** Returns the outcomes in the order of {@code batch}. */
+    List<VoteOutcome> requestVotes(List<Payment> batch) {
+        List<VoteOutcome> outcomes = new ArrayList<>();
+        client.requestVotes(operator.getOperatorKey(), batch, TIMEOUT, outcomes::addAll);
+        simulation.runUntil(() -> outcomes.size() >= batch.size(), TIMEOUT.multipliedBy(2));
+        outcomes.sort(Comparator.comparingInt(VoteOutcome::index));
+        return outcomes;
+    }
+
+    void assertVoted(Payment... batch) {
+        assertVoted(List.of(batch));
+    }
+
+    void assertVoted(List<Payment> batch) {
+        List<VoteOutcome> outcomes = requestVotes(batch);
+        assertThat(outcomes).hasSameSizeAs(batch).hasOnlyElementsOfType(VoteOutcome.Voted.class);
+        for (VoteOutcome outcome : outcomes) {
+            Vote vote = ((VoteOutcome.Voted) outcome).vote();
+            assertThat(vote.spendId()).isEqualTo(batch.get(outcome.index()).id());
+            assertThat(vote.operator()).isEqualTo(operator.getOperatorKey());
+            assertThat(vote.verify()).isTrue();
+        }
+    }
+
+    void assertRefused(RefusalCode expectedCode, Payment refusedPayment) {
+        assertRefused(expectedCode, List.of(refusedPayment));
+    }
+
+    void assertRefused(RefusalCode expectedCode, List<Payment> batch) {
+        assertThat(requestVotes(batch))
+                .hasSameSizeAs(batch)
+                .allSatisfy(outcome -> assertThat(outcome)
+                        .isInstanceOfSatisfying(
+                                VoteOutcome.Refused.class,
+                                refused -> assertThat(refused.code()).isEqualTo(expectedCode)));
+    }
+
+    long getLockCount(String nodeId) {
+        return (Long) operator.getNode(nodeId).getStatus().get("lock_count");
+    }
+
+    List<PaymentFactory.OwnedLock> createLocks(int lockCount) {
+        return Stream.generate(payments::createLock).limit(lockCount).toList();
+    }
+
+    List<Payment> spendEach(List<PaymentFactory.OwnedLock> locks, long offset) {
+        return locks.stream()
+                .map(owned -> payments.createPayment(owned, offset, 10))
+                .toList();
+    }
+}

@@ -1,0 +1,140 @@
+package org.signonce.simulator.guarantor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
+import org.signonce.guarantor.reconfiguration.ReconfigurationProgress;
+import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.runtime.Cancellable;
+
+/** Failover, repair, split, merge, move and reopen. */
+class ReconfigurationTest extends OperatorFixture {
+    private static final long MIDDLE_KEY = PartitionKey.HASH_COUNT / 2;
+
+    @Test
+    void keepsRecordsThroughASplitAndAMerge() {
+        List<PaymentFactory.OwnedLock> locks = createLocks(40);
+        assertVoted(spendEach(locks, 0));
+
+        reconfigure(new ReconfigurationPlan(
+                List.of(getShard()),
+                List.of(
+                        new ReconfigurationPlan.Child(new KeyRange(0, MIDDLE_KEY), List.of("n0", "n1", "n3")),
+                        new ReconfigurationPlan.Child(
+                                new KeyRange(MIDDLE_KEY, PartitionKey.LIMIT), List.of("n3", "n2", "n1"))),
+                10_000));
+        assertThat(getMap().shards()).hasSize(2);
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 5));
+        assertVoted(spendEach(locks, 20));
+        assertThat(getLockCount("n0") + getLockCount("n2")).isEqualTo(40);
+
+        reconfigure(new ReconfigurationPlan(
+                getMap().shards(),
+                List.of(new ReconfigurationPlan.Child(KeyRange.ALL, List.of("n2", "n0", "n1"))),
+                10_000));
+        assertThat(getMap().shards()).hasSize(1);
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 25));
+        assertVoted(spendEach(locks, 40));
+        assertThat(getLockCount("n3")).isZero();
+    }
+
+    @Test
+    void signsDuringAThrottledCopyAndCopiesOnlyTheChangesAfterTheSeal() {
+        List<PaymentFactory.OwnedLock> locks = createLocks(60);
+        assertVoted(spendEach(locks, 0));
+        List<ReconfigurationProgress> progress = new ArrayList<>();
+        List<ReconfigurationResult> results = new ArrayList<>();
+        reconfigurer.reconfigure(
+                ReconfigurationPlan.createMove(getShard(), List.of("n3", "n0", "n1"), 1_000),
+                progress::add,
+                results::add);
+
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(getLockCount("n3")).isBetween(1L, 40L);
+        assertVoted(spendEach(locks, 10));
+        simulation.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1));
+
+        ReconfigurationProgress atSeal = progress.stream()
+                .filter(report -> report.step() == ReconfigurationProgress.Step.SEAL)
+                .findFirst()
+                .orElseThrow();
+        assertThat(progress.getLast().copiedLockCount()).isEqualTo(atSeal.copiedLockCount());
+        assertThat(((ReconfigurationResult.Activated) results.getFirst()).pauseMillis())
+                .isLessThan(50);
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 15));
+    }
+
+    @Test
+    void failsOverWithoutWaitingForAPausedPrimaryWhichThenCannotSign() {
+        assertVoted(payment);
+        operator.getMachine("n0").pause();
+
+        ReconfigurationResult result = tryMoveShard("n1", "n2", "n3");
+
+        assertThat(((ReconfigurationResult.Activated) result).pauseMillis()).isLessThan(50);
+        operator.getMachine("n0").resume();
+        VoteRequest request = new VoteRequest(0, List.of(payments.createPayment(lock, 500, 1)));
+        assertThat(call("n0", GuarantorMethods.VOTE, request).getOrThrow().signature())
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(ReconfigurationProgress.Step.class)
+    void recoversFromADriverThatStopsAtAnyStep(ReconfigurationProgress.Step lastStep) {
+        assertVoted(payment);
+        List<ReconfigurationProgress.Step> steps = new ArrayList<>();
+        Cancellable attempt = reconfigurer.reconfigure(
+                ReconfigurationPlan.createMove(getShard(), List.of("n3", "n1", "n2"), 1_000),
+                progress -> steps.add(progress.step()),
+                _ -> {});
+        simulation.runUntil(() -> steps.contains(lastStep), TIMEOUT);
+        attempt.cancel();
+        simulation.runFor(Duration.ofMillis(100));
+
+        moveShard("n2", "n3", "n0");
+
+        assertRefused(RefusalCode.CONFLICT, conflictingPayment);
+        assertVoted(payment);
+    }
+
+    @Test
+    void staysClosedWithOneDiskAndReopensOnlyForNewLocks() {
+        assertVoted(payment);
+        restartWithEmptyDisk("n0");
+        restartWithEmptyDisk("n1");
+        restartNodes("n2");
+        assertThat(tryMoveShard("n0", "n1", "n2")).isInstanceOf(ReconfigurationResult.Unreadable.class);
+        assertRefused(RefusalCode.UNAVAILABLE, conflictingPayment);
+
+        assertThat(reopenShard()).isInstanceOf(ReconfigurationResult.Activated.class);
+        moveShard("n1", "n0", "n3");
+
+        assertRefused(RefusalCode.LOCK_EXPIRED, conflictingPayment);
+        assertVoted(payments.createPayment(payments.createLock(lock.ownerKey(), 7, 86_400_000), 0, 1));
+    }
+
+    @Test
+    void refusesToReopenAShardThatHasItsRecords() {
+        restartNodes("n0", "n1", "n2");
+
+        assertThat(reopenShard()).isInstanceOf(ReconfigurationResult.Failed.class);
+
+        assertThat(getShard().minLockHeight()).isZero();
+    }
+
+    private ReconfigurationResult reopenShard() {
+        ReconfigurationPlan plan = ReconfigurationPlan.createFailover(getShard(), List.of("n0", "n1", "n3"));
+        return simulation.await(callback -> reconfigurer.reopen(plan, 7, _ -> {}, callback));
+    }
+}
