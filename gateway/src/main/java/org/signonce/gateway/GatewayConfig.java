@@ -34,7 +34,7 @@ public record GatewayConfig(
         int takeoverDelayMillis,
         long maxOutboxBytes) {
     public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(512, 5_000, 25, true, 15, 80, 16_384, 120, 0, 0, 1_000, 16L << 30);
+            new GatewayConfig(512, 5_000, 25, false, 15, 80, 16_384, 100, 0, 0, 1_000, 16L << 30);
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);

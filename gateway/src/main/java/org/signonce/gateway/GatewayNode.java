@@ -91,8 +91,8 @@ public final class GatewayNode implements Node {
         LedgerClient ledger = new LedgerClient(environment, directory, Duration.ZERO);
         Authorizer authorizer = new Authorizer(new TokenAuthority(secrets.tokenSecret()));
         AdmissionControl admission = new AdmissionControl(environment, config);
-        Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, List.of());
-        Outbox completionOutbox = new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, List.of());
+        Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, peers);
+        Outbox completionOutbox = new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, peers);
         CertificateStore certificates = new CertificateStore(directory, certificateOutbox, receiver.getTimeBound());
         SpendCompleter completer = new SpendCompleter(
                 environment, networkId, receiver, ledger, certificates, completionOutbox, admission::isCongested);
