@@ -1,0 +1,310 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.ledger.LedgerConfig;
+import org.signonce.ledger.LedgerNode;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+import org.signonce.runtime.storage.Storage;
+
+/** A simulated group of three gateways and a real ledger of two partitions, with scripted guarantors and watchtowers. */
+final class GatewayFixture {
+    static final long LOCK_AMOUNT = 1_000_000;
+    static final long PRICE = 280;
+    static final int TIMEOUT_MILLIS = 300;
+    static final long BATCH_INTERVAL_MILLIS = 1_000;
+    static final long ACCEPT_MARGIN_MILLIS = 20_000;
+    static final long LOCK_LIFETIME_MILLIS = 3_600_000;
+    static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
+
+    final TestNetwork keys;
+    final Simulation simulation;
+    final NetworkDirectory directory;
+    final List<ScriptedGuarantor> guarantors = new ArrayList<>();
+    final List<RecordingWatchtower> watchtowers = new ArrayList<>();
+    final List<SimulatedMachine> gatewayMachines = new ArrayList<>();
+    final List<SimulatedMachine> ledgerMachines = new ArrayList<>();
+    final GatewayNode[] gateways = new GatewayNode[3];
+    final TokenAuthority tokens;
+    final SigningKey merchant;
+    final GatewayCredential terminal;
+    final GatewayClient client;
+    final LedgerClient ledger;
+
+    private final GatewayConfig config;
+    private final AcquirerSecrets secrets;
+
+    /** A lock, and the offset of its next payment. */
+    final class Payer {
+        final SigningKey key;
+        final ProvenLock lock;
+        private long nextOffset;
+
+        private Payer(SigningKey key, ProvenLock lock) {
+            this.key = key;
+            this.lock = lock;
+        }
+
+        /** Signs the next range over to the fixture's merchant. */
+        Payment signPayment() {
+            return signPayment(new Payee.Account(merchant.getPublicKey()));
+        }
+
+        Payment signPayment(Payee payee) {
+            nextOffset += PRICE;
+            return signRange(payee, nextOffset - PRICE, PRICE);
+        }
+
+        /** Signs another spend of the range that {@code payment} spends. */
+        Payment signConflict(Payment payment) {
+            return signRange(
+                    payment.spend().payee(), payment.spend().inputs().getFirst().offset(), PRICE);
+        }
+
+        Payment signRange(Payee payee, long offset, long amount) {
+            Spend spend = new Spend(
+                    keys.networkId,
+                    key.getPublicKey(),
+                    lock.lock().committeeId(),
+                    List.of(new Input(lock.lock().computeId(keys.networkId), offset, amount)),
+                    payee,
+                    PaymentId.createRandom(terminal.terminalId(), keys.random));
+            return new Payment(spend.sign(key), List.of(lock));
+        }
+    }
+
+    GatewayFixture(long seed) {
+        this(seed, Map.of());
+    }
+
+    /** {@code configOverrides} has the keys of a configuration file. */
+    GatewayFixture(long seed, Map<String, Object> configOverrides) {
+        keys = new TestNetwork(seed);
+        simulation = new Simulation(seed, keys.networkId);
+        config = Json.applyOverrides(
+                "test", GatewayConfig.DEFAULTS, Json.getMapper().valueToTree(configOverrides), GatewayConfig.class);
+        secrets = new AcquirerSecrets(TokenAuthority.generateSecret(keys.random), keys.createKey());
+        tokens = new TokenAuthority(secrets.tokenSecret());
+        merchant = keys.createKey();
+        terminal = tokens.issueTerminalCredential(merchant.getPublicKey(), 7);
+        directory = createMachines();
+        Environment clientEnvironment = simulation.addClientMachine("client").boot();
+        client = new GatewayClient(clientEnvironment);
+        ledger = new LedgerClient(clientEnvironment, directory);
+        for (SimulatedMachine machine : ledgerMachines) {
+            Storage storage = machine.boot().getStorage();
+            simulation.awaitCompletion(done -> LedgerNode.initialize(storage, directory, machine.getEndpoint(), done));
+            machine.kill();
+        }
+        startLedger();
+        for (int index = 0; index < gateways.length; index++) {
+            replaceGatewayDisk(index);
+            startGateway(index);
+        }
+        submitOperation(new Operation.Issue(keys.issuerKey.getPublicKey(), 1L << 50), keys.issuerKey);
+        submitOperation(new Operation.RegisterReversalKey(secrets.reversalKey().getPublicKey()), merchant);
+        simulation.runUntil(() -> Arrays.stream(gateways).allMatch(GatewayNode::isReady), LONG_TIMEOUT);
+    }
+
+    private NetworkDirectory createMachines() {
+        List<NetworkDirectory.Operator> operators = new ArrayList<>();
+        for (SigningKey key : keys.operatorKeys) {
+            ScriptedGuarantor guarantor = new ScriptedGuarantor(simulation, "operator-" + guarantors.size(), key);
+            guarantors.add(guarantor);
+            operators.add(new NetworkDirectory.Operator(
+                    guarantor.endpoint.organization(), key.getPublicKey(), List.of(guarantor.endpoint)));
+        }
+        for (int index = 0; index < 2; index++) {
+            ledgerMachines.add(simulation.addMachine(new Endpoint("ledger", "ledger-" + index, 7000)));
+            watchtowers.add(new RecordingWatchtower(simulation, "watchtower-" + index));
+        }
+        for (int index = 0; index < gateways.length; index++) {
+            gatewayMachines.add(simulation.addMachine(new Endpoint("acquirer", "gateway-" + index, 7000)));
+        }
+        return new NetworkDirectory(
+                new NetworkParameters(
+                        keys.networkId,
+                        keys.ledgerKey.getPublicKey(),
+                        keys.issuerKey.getPublicKey(),
+                        Simulation.START_WALL_MILLIS,
+                        BATCH_INTERVAL_MILLIS,
+                        1,
+                        ACCEPT_MARGIN_MILLIS,
+                        LOCK_LIFETIME_MILLIS),
+                List.of(),
+                operators,
+                List.of(keys.committee),
+                ledgerMachines.stream()
+                        .map(machine -> new NetworkDirectory.LedgerPartition(machine.getEndpoint(), null))
+                        .toList(),
+                List.of(new NetworkDirectory.GatewayGroup(gatewayMachines.stream()
+                        .map(SimulatedMachine::getEndpoint)
+                        .toList())),
+                List.of(new NetworkDirectory.WatchtowerGroup(watchtowers.stream()
+                        .map(watchtower -> watchtower.endpoint)
+                        .toList())));
+    }
+
+    void startLedger() {
+        for (SimulatedMachine machine : ledgerMachines) {
+            new LedgerNode(
+                            machine.boot(),
+                            LedgerConfig.createDefault(),
+                            directory,
+                            keys.ledgerKey,
+                            machine.getEndpoint())
+                    .start();
+        }
+    }
+
+    void stopLedger() {
+        ledgerMachines.forEach(SimulatedMachine::kill);
+    }
+
+    void startGateway(int index) {
+        SimulatedMachine machine = gatewayMachines.get(index);
+        gateways[index] = new GatewayNode(machine.boot(), config, directory, machine.getEndpoint(), secrets);
+        gateways[index].start();
+    }
+
+    /** Gives a stopped gateway a new, initialized disk. */
+    void replaceGatewayDisk(int index) {
+        SimulatedMachine machine = gatewayMachines.get(index);
+        machine.replaceDisk(new SimulatedDisk());
+        GatewayNode.initialize(machine.boot().getStorage());
+        machine.kill();
+    }
+
+    Endpoint getGateway(int index) {
+        return gatewayMachines.get(index).getEndpoint();
+    }
+
+    Payer createPayer() {
+        return createPayer(0, LOCK_LIFETIME_MILLIS);
+    }
+
+    /** Funds a lock whose fallback time is {@code lifetimeMillis} from now, and waits for its confirmation. */
+    Payer createPayer(int committeeId, long lifetimeMillis) {
+        SigningKey key = keys.createKey();
+        LockTerms terms = new LockTerms(key.getPublicKey(), committeeId, simulation.getWallMillis() + lifetimeMillis);
+        SignedOperation funding =
+                submitOperation(new Operation.FundLocks(List.of(new LockOrder(terms, LOCK_AMOUNT))), keys.issuerKey);
+        Hash lockId = funding.getFundedLocks(keys.networkId).getFirst().computeId(keys.networkId);
+        runBatches(2);
+        LockStatus status = awaitResult(callback -> ledger.getLock(committeeId, key.getPublicKey(), lockId, callback));
+        return new Payer(key, new ProvenLock(status.lock(), status.proof()));
+    }
+
+    SignedOperation submitOperation(Operation operation, SigningKey signer) {
+        SignedOperation signed = ledger.signOperation(operation, signer);
+        Decision decision = awaitResult(callback -> ledger.submitOperation(signed, callback));
+        assertThat(decision.outcome()).isEqualTo(Outcome.APPLIED);
+        return signed;
+    }
+
+    PaymentRequest createRequest(Payment payment) {
+        return PaymentRequest.ofTerminal(terminal, payment, payment.spend().amount(), TIMEOUT_MILLIS);
+    }
+
+    PaymentOutcome submitPayment(Payment payment) {
+        return submitPayment(0, createRequest(payment));
+    }
+
+    PaymentOutcome submitPayment(int gatewayIndex, PaymentRequest request) {
+        return awaitOutcome(callback -> client.submitPayments(getGateway(gatewayIndex), List.of(request), callback));
+    }
+
+    SettlementOutcome reversePayment(int gatewayIndex, ReversalRequest request) {
+        return awaitOutcome(callback ->
+                client.reversePayments(getGateway(gatewayIndex), List.of(request), Duration.ofSeconds(3), callback));
+    }
+
+    /** Repeats a reversal, at one gateway after another, until it is final, as a terminal does. */
+    void reverseUntilFinal(Payment payment, int gatewayIndex, Consumer<SettlementOutcome> callback) {
+        List<ReversalRequest> requests = List.of(new ReversalRequest(terminal, payment));
+        client.reversePayments(getGateway(gatewayIndex), requests, Duration.ofSeconds(1), (_, outcome) -> {
+            if (outcome.isRetryable()) {
+                simulation.schedule(
+                        Duration.ofMillis(200),
+                        () -> reverseUntilFinal(payment, (gatewayIndex + 1) % gateways.length, callback));
+            } else {
+                callback.accept(outcome);
+            }
+        });
+    }
+
+    SpendStatus getSpendStatus(Payment payment) {
+        return awaitResult(callback -> ledger.getSpendStatus(payment.spend(), callback));
+    }
+
+    long getBalance(SigningKey account) {
+        AccountStatus status = awaitResult(callback -> ledger.getAccount(account.getPublicKey(), callback));
+        return status.balance();
+    }
+
+    void setBehaviour(ScriptedGuarantor.Behaviour behaviour, int... operatorIndexes) {
+        Arrays.stream(operatorIndexes).forEach(index -> guarantors.get(index).behaviour = behaviour);
+    }
+
+    int countRequestedVotes() {
+        return guarantors.stream()
+                .mapToInt(guarantor -> guarantor.requestedCount)
+                .sum();
+    }
+
+    void runBatches(int batchCount) {
+        simulation.runFor(Duration.ofMillis(batchCount * BATCH_INTERVAL_MILLIS + 100));
+    }
+
+    long getNowMillis() {
+        return simulation.getNowNanos() / 1_000_000;
+    }
+
+    <T> T awaitOutcome(Consumer<GatewayClient.OutcomeCallback<T>> operation) {
+        return simulation.<T>await(callback -> operation.accept((_, outcome) -> callback.accept(outcome)));
+    }
+
+    private <T> T awaitResult(Consumer<Consumer<CallResult<T>>> operation) {
+        return simulation.await(operation).getOrThrow();
+    }
+}

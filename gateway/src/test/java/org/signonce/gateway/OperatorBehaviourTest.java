@@ -1,0 +1,182 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.gateway.GatewayFixture.PRICE;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.gateway.ScriptedGuarantor.Behaviour;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** How a gateway treats slow, dishonest, convicted and new operators. Times are virtual. */
+class OperatorBehaviourTest {
+    @ParameterizedTest
+    @EnumSource(names = "HONEST", mode = EnumSource.Mode.EXCLUDE)
+    void twoFaultyOperatorsDelayAtMostTheFirstPayments(Behaviour behaviour) {
+        for (boolean askAll : new boolean[] {true, false}) {
+            GatewayFixture fixture = new GatewayFixture(2, Map.of("ask_all_guarantors", askAll));
+            Payer payer = fixture.createPayer();
+            fixture.setBehaviour(behaviour, 0, 1);
+
+            long[] latenciesMillis = measureLatencies(fixture, payer, 100);
+
+            assertThat(Arrays.stream(latenciesMillis).max().orElseThrow()).isLessThan(50);
+            assertThat(Arrays.stream(latenciesMillis)
+                            .filter(latency -> latency > 20)
+                            .count())
+                    .isLessThanOrEqualTo(askAll ? 0 : 3);
+        }
+    }
+
+    @Test
+    void healthyCommitteeIsAskedForLittleMoreThanAQuorum() {
+        GatewayFixture fixture = new GatewayFixture(3, Map.of("ask_all_guarantors", false));
+
+        measureLatencies(fixture, fixture.createPayer(), 200);
+
+        assertThat(fixture.countRequestedVotes()).isBetween(600, 620);
+    }
+
+    @Test
+    void operatorThatRecoversIsAskedFirstAgain() {
+        GatewayFixture fixture = new GatewayFixture(3, Map.of("ask_all_guarantors", false));
+        Payer payer = fixture.createPayer();
+        fixture.setBehaviour(Behaviour.SILENT, 0);
+        fixture.guarantors.subList(1, 5).forEach(guarantor -> guarantor.delay = Duration.ofMillis(30));
+        measureLatencies(fixture, payer, 100);
+        fixture.setBehaviour(Behaviour.HONEST, 0);
+        measureLatencies(fixture, payer, 400);
+        fixture.guarantors.getFirst().requestedCount = 0;
+
+        measureLatencies(fixture, payer, 50);
+
+        assertThat(fixture.guarantors.getFirst().requestedCount).isEqualTo(50);
+    }
+
+    @Test
+    void lateAndSurplusVotesReachEveryWatchtower() {
+        GatewayFixture fixture = new GatewayFixture(4, Map.of("ask_all_guarantors", true));
+        Payment payment = fixture.createPayer().signPayment();
+        fixture.guarantors.get(4).delay = Duration.ofMillis(1_500);
+
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        fixture.simulation.runFor(Duration.ofMillis(200));
+        assertThat(fixture.watchtowers)
+                .allMatch(watchtower -> watchtower.getVoters(payment.id()).size() == 4);
+        fixture.runBatches(2);
+        assertThat(fixture.watchtowers)
+                .allMatch(watchtower -> watchtower.getVoters(payment.id()).size() == 5);
+    }
+
+    @Test
+    void votesOfARacedSpendAreReportedAsAConflict() {
+        GatewayFixture fixture = new GatewayFixture(5);
+        Payer payer = fixture.createPayer();
+        Payment payment = payer.signPayment();
+        Spend rival = payer.signConflict(payment).spend();
+        fixture.guarantors.subList(2, 5).forEach(guarantor -> guarantor.tryRecord(rival));
+
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ofRefusal(RefusalCode.CONFLICT));
+
+        fixture.runBatches(1);
+        assertThat(fixture.watchtowers.getFirst().conflictSpendIds).containsExactly(payment.id());
+        assertThat(fixture.watchtowers.getFirst().getVoters(payment.id())).hasSize(2);
+    }
+
+    @Test
+    void onlyValidEvidenceStopsAnOperatorFromCounting() {
+        GatewayFixture fixture = new GatewayFixture(6);
+        Payer payer = fixture.createPayer();
+        Payment first = payer.signPayment();
+        Payment second = payer.signConflict(first);
+        Evidence evidence = Evidence.extract(fixture.keys.certify(first, 0), fixture.keys.certify(second, 0))
+                .getFirst();
+        SignedRoot root = evidence.secondVote().root();
+        Vote forgedVote = new SignedRoot(
+                        root.operator(),
+                        root.tree(),
+                        evidence.firstVote().root().signature())
+                .getVote(0);
+        fixture.setBehaviour(Behaviour.UNAVAILABLE, 3, 4);
+
+        fixture.watchtowers
+                .getFirst()
+                .evidence
+                .add(new Evidence(evidence.firstSpend(), evidence.firstVote(), evidence.secondSpend(), forgedVote));
+        fixture.runBatches(1);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        fixture.watchtowers.getLast().evidence.add(evidence);
+        fixture.runBatches(1);
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.QUORUM_UNAVAILABLE);
+        fixture.setBehaviour(Behaviour.HONEST, 3);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void largeAmountsNeedExtraVotes() {
+        GatewayFixture fixture = new GatewayFixture(7, Map.of("extra_vote_amount", 10_000, "extra_votes", 1));
+        Payer payer = fixture.createPayer();
+        Payee payee = new Payee.Account(fixture.merchant.getPublicKey());
+        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1);
+
+        assertThat(fixture.submitPayment(payer.signRange(payee, 0, 9_999))).isEqualTo(PaymentOutcome.ACCEPTED);
+        PaymentRequest large = fixture.createRequest(payer.signRange(payee, 10_000, 10_000));
+        assertThat(fixture.submitPayment(0, large).refusal()).isEqualTo(RefusalCode.QUORUM_UNAVAILABLE);
+        fixture.setBehaviour(Behaviour.HONEST, 0);
+        assertThat(fixture.submitPayment(0, large.withCertificate())
+                        .certificate()
+                        .votes())
+                .hasSize(4);
+    }
+
+    @Test
+    void committeeWithANewOperatorIsLearnedFromTheLedger() {
+        GatewayFixture fixture = new GatewayFixture(8);
+        ScriptedGuarantor joiner = new ScriptedGuarantor(fixture.simulation, "joiner", fixture.keys.createKey());
+        PublicKey joinerKey = joiner.key.getPublicKey();
+        OperatorRecord record = new OperatorRecord(joinerKey, "joiner", "", List.of(joiner.endpoint.toAddress()));
+        Committee committee =
+                new Committee(1, List.of(fixture.keys.committee.operators().getFirst(), joinerKey), 2);
+        fixture.submitOperation(new Operation.RegisterOperator(record), fixture.keys.issuerKey);
+        fixture.submitOperation(new Operation.RegisterCommittee(committee), fixture.keys.issuerKey);
+        fixture.runBatches(1);
+        Payer payer = fixture.createPayer(1, GatewayFixture.LOCK_LIFETIME_MILLIS);
+
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        fixture.runBatches(2);
+        assertThat(joiner.requestedCount).isOne();
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
+    }
+
+    private static long[] measureLatencies(GatewayFixture fixture, Payer payer, int paymentCount) {
+        long[] latenciesMillis = new long[paymentCount];
+        for (int index = 0; index < paymentCount; index++) {
+            long startMillis = fixture.getNowMillis();
+            assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+            latenciesMillis[index] = fixture.getNowMillis() - startMillis;
+            fixture.simulation.runFor(Duration.ofMillis(5));
+        }
+        return latenciesMillis;
+    }
+}

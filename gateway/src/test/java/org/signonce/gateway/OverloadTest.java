@@ -1,0 +1,109 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+
+/** Open-loop load in virtual time, against guarantors that can vote for 500 payments per second each. */
+class OverloadTest {
+    private static final int CAPACITY_PER_SECOND = 500;
+    private static final int TICKS_PER_SECOND = 50;
+
+    private final GatewayFixture fixture = new GatewayFixture(41, Map.of("ask_all_guarantors", true));
+    private final List<Payer> payers =
+            Stream.generate(fixture::createPayer).limit(16).toList();
+
+    /** One merchant's traffic. Every failed payment is reversed, as a terminal must. */
+    private final class Source {
+        final GatewayCredential credential;
+        final boolean reversesFailures;
+        int ratePerSecond;
+        int attemptedCount;
+        int acceptedCount;
+
+        Source(GatewayCredential credential, boolean reversesFailures, int ratePerSecond) {
+            this.credential = credential;
+            this.reversesFailures = reversesFailures;
+            this.ratePerSecond = ratePerSecond;
+        }
+
+        void sendTick() {
+            List<PaymentRequest> requests = new ArrayList<>();
+            for (int count = 0; count < ratePerSecond / TICKS_PER_SECOND; count++) {
+                Payment payment = payers.get(attemptedCount++ % payers.size())
+                        .signPayment(new Payee.Account(credential.merchant()));
+                requests.add(PaymentRequest.ofTerminal(
+                        credential, payment, GatewayFixture.PRICE, GatewayFixture.TIMEOUT_MILLIS));
+            }
+            fixture.client.submitPayments(fixture.getGateway(0), requests, (index, outcome) -> {
+                if (outcome.isAccepted()) {
+                    acceptedCount++;
+                } else if (reversesFailures) {
+                    List<ReversalRequest> reversals = List.of(
+                            new ReversalRequest(credential, requests.get(index).payment()));
+                    fixture.client.reversePayments(
+                            fixture.getGateway(0), reversals, Duration.ofSeconds(1), (_, _) -> {});
+                }
+            });
+        }
+    }
+
+    @BeforeEach
+    void limitCapacity() {
+        fixture.guarantors.forEach(
+                guarantor -> guarantor.serviceTime = Duration.ofSeconds(1).dividedBy(CAPACITY_PER_SECOND));
+    }
+
+    @Test
+    void goodputHoldsAtThreeTimesCapacityAndServiceRecovers() {
+        Source source = new Source(fixture.terminal, true, 3 * CAPACITY_PER_SECOND);
+        runLoad(8, source);
+        assertThat(source.acceptedCount).isGreaterThan(8 * CAPACITY_PER_SECOND * 9 / 10);
+
+        source.ratePerSecond = CAPACITY_PER_SECOND / 2;
+        runLoad(3, source);
+        runLoad(2, source);
+
+        assertThat(source.acceptedCount).isEqualTo(source.attemptedCount);
+    }
+
+    @Test
+    void abusiveMerchantDoesNotStarveAnother() {
+        Source honest = new Source(fixture.terminal, true, CAPACITY_PER_SECOND / 10);
+        GatewayCredential abuserCredential =
+                fixture.tokens.issueMerchantCredential(fixture.keys.createKey().getPublicKey());
+        Source abuser = new Source(abuserCredential, false, 3 * CAPACITY_PER_SECOND);
+        runLoad(2, abuser, honest);
+
+        runLoad(3, abuser, honest);
+
+        assertThat(abuser.acceptedCount).isLessThan(abuser.attemptedCount / 3);
+        assertThat(honest.acceptedCount).isEqualTo(honest.attemptedCount);
+    }
+
+    /** Afterwards, the counts of each source cover this period only. */
+    private void runLoad(int seconds, Source... sources) {
+        for (Source source : sources) {
+            source.attemptedCount = 0;
+            source.acceptedCount = 0;
+        }
+        for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
+            Arrays.stream(sources).forEach(Source::sendTick);
+            fixture.simulation.runFor(Duration.ofSeconds(1).dividedBy(TICKS_PER_SECOND));
+        }
+        fixture.simulation.runFor(Duration.ofMillis(GatewayFixture.TIMEOUT_MILLIS + 1));
+    }
+}

@@ -1,0 +1,161 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.gateway.GatewayFixture.LONG_TIMEOUT;
+import static org.signonce.gateway.GatewayFixture.PRICE;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.gateway.ScriptedGuarantor.Behaviour;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.RefundRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.SettlementOutcome.State;
+import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** Reversals, the completion of reversed spends, refunds and status queries. */
+class ReversalTest {
+    private final GatewayFixture fixture = new GatewayFixture(21);
+    private final Payer payer = fixture.createPayer();
+    private final Payment payment = payer.signPayment();
+    private final GatewayCredential apiKey = fixture.tokens.issueMerchantCredential(fixture.merchant.getPublicKey());
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void moneyOfAFailedTapReturnsWithinTwoBatchesOfAReachableQuorum(boolean hasLockProofs) {
+        fixture.setBehaviour(Behaviour.SILENT, 0, 1, 2);
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.TIMED_OUT);
+        ReversalRequest request = new ReversalRequest(
+                fixture.terminal, payment.signedSpend(), hasLockProofs ? payment.locks() : List.of());
+        assertThat(fixture.reversePayment(1, request).state()).isEqualTo(State.VOIDED);
+        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1, 2);
+        fixture.runBatches(30);
+        assertThat(fixture.getBalance(payer.key)).isZero();
+
+        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.runBatches(2);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+        assertThat(fixture.getBalance(fixture.merchant)).isZero();
+    }
+
+    @Test
+    void reversalOfASettledPaymentRefundsItOnce() {
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+
+        assertThat(reverse(fixture.terminal).state()).isEqualTo(State.REFUND_DUE);
+        assertThat(reverse(apiKey).state()).isEqualTo(State.REFUND_DUE);
+
+        fixture.runBatches(3);
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+        assertThat(fixture.getBalance(fixture.merchant)).isZero();
+    }
+
+    @Test
+    void onlyTheNamedTerminalOrItsMerchantMayReverse() {
+        PublicKey merchant = fixture.merchant.getPublicKey();
+        GatewayCredential otherMerchant =
+                fixture.tokens.issueMerchantCredential(fixture.keys.createKey().getPublicKey());
+
+        assertThat(reverse(new GatewayCredential(merchant, 7, Hash.ZERO)).refusal())
+                .isEqualTo(RefusalCode.UNAUTHENTICATED);
+        assertThat(reverse(fixture.tokens.issueTerminalCredential(merchant, 8)).refusal())
+                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        assertThat(reverse(otherMerchant).refusal()).isEqualTo(RefusalCode.WRONG_PAYEE);
+        assertThat(getStatus(otherMerchant).refusal()).isEqualTo(RefusalCode.WRONG_PAYEE);
+        assertThat(fixture.getSpendStatus(payment).reversal()).isNull();
+    }
+
+    @Test
+    void spendIsNotCompletedBeforeItsReversalHasAReceipt() {
+        fixture.stopLedger();
+
+        assertThat(reverse(fixture.terminal).isRetryable()).isTrue();
+
+        fixture.runBatches(2);
+        assertThat(fixture.countRequestedVotes()).isZero();
+    }
+
+    @Test
+    void completionEndsWhenAQuorumCanNeverForm() {
+        Spend rival = payer.signConflict(payment).spend();
+        fixture.guarantors.subList(2, 5).forEach(guarantor -> guarantor.tryRecord(rival));
+        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0);
+
+        assertThat(reverse(fixture.terminal).state()).isEqualTo(State.VOIDED);
+
+        fixture.runBatches(1);
+        assertThat(fixture.gateways)
+                .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
+    }
+
+    @Test
+    void contestedCompletionBacksOffButFinishes() {
+        Spend rival = payer.signConflict(payment).spend();
+        fixture.guarantors.subList(3, 5).forEach(guarantor -> guarantor.tryRecord(rival));
+        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0);
+        reverse(fixture.terminal);
+        fixture.runBatches(60);
+        assertThat(fixture.guarantors.getFirst().requestedCount).isBetween(2, 10);
+
+        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.runBatches(60);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @Test
+    void refundsAreIdempotentAndLimitedToThePrice() {
+        assertThat(refund(apiKey, 1, 100).refusal()).isEqualTo(RefusalCode.NOT_SETTLED);
+        fixture.submitPayment(payment);
+        fixture.runBatches(2);
+
+        assertThat(refund(fixture.terminal, 1, 100).refusal()).isEqualTo(RefusalCode.UNAUTHENTICATED);
+        assertThat(refund(apiKey, 1, 100).state()).isEqualTo(State.REFUNDED);
+        assertThat(refund(apiKey, 1, 100).state()).isEqualTo(State.REFUNDED);
+        assertThat(refund(apiKey, 2, PRICE - 99).refusal()).isEqualTo(RefusalCode.REFUND_LIMIT_EXCEEDED);
+
+        fixture.runBatches(3);
+        assertThat(getStatus(apiKey)).isEqualTo(new SettlementOutcome(State.CONFIRMED, null, 100));
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(100);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE - 100);
+    }
+
+    @Test
+    void statusFollowsThePaymentToItsConfirmation() {
+        assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.UNKNOWN);
+        fixture.submitPayment(payment);
+        fixture.simulation.runFor(Duration.ofMillis(50));
+        assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.RECEIVED);
+        fixture.runBatches(2);
+        assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.CONFIRMED);
+    }
+
+    private SettlementOutcome reverse(GatewayCredential credential) {
+        return fixture.reversePayment(0, new ReversalRequest(credential, payment));
+    }
+
+    private SettlementOutcome refund(GatewayCredential credential, long refundId, long amount) {
+        List<RefundRequest> requests = List.of(new RefundRequest(credential, payment.spend(), refundId, amount));
+        return fixture.awaitOutcome(
+                callback -> fixture.client.refundPayments(fixture.getGateway(2), requests, LONG_TIMEOUT, callback));
+    }
+
+    private SettlementOutcome getStatus(GatewayCredential credential) {
+        List<StatusRequest> requests = List.of(new StatusRequest(credential, payment.spend()));
+        return fixture.awaitOutcome(
+                callback -> fixture.client.getPaymentStatus(fixture.getGateway(1), requests, LONG_TIMEOUT, callback));
+    }
+}

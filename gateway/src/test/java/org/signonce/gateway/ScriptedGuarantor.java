@@ -1,0 +1,94 @@
+package org.signonce.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.RoutingTable;
+import org.signonce.protocol.api.guarantor.VoteRefusal;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Responder;
+import org.signonce.runtime.simulated.Simulation;
+
+/** A guarantor of one node and one shard, without storage, whose behaviour a test sets. */
+final class ScriptedGuarantor {
+    enum Behaviour {
+        HONEST,
+        SILENT,
+        UNAVAILABLE,
+        INVALID_VOTES,
+        FALSE_REFUSALS
+    }
+
+    final SigningKey key;
+    final Endpoint endpoint;
+    Behaviour behaviour = Behaviour.HONEST;
+    Duration delay = Duration.ZERO;
+    /** Requests wait in one queue, and each payment occupies it for this long. */
+    Duration serviceTime = Duration.ZERO;
+    /** Requests with a matching spend get no answer. */
+    Predicate<Spend> isIgnored = _ -> false;
+
+    int requestedCount;
+
+    private final NetworkId networkId;
+    private final Environment environment;
+    private final RoutingTable table;
+    private final Map<Hash, List<Spend>> spendsByLock = new HashMap<>();
+    private long busyUntilNanos = Long.MIN_VALUE;
+
+    ScriptedGuarantor(Simulation simulation, String organization, SigningKey key) {
+        this.key = key;
+        this.endpoint = new Endpoint(organization, organization, 7000);
+        this.networkId = simulation.getNetworkId();
+        this.environment = simulation.addMachine(endpoint).boot();
+        this.table = new RoutingTable(1, List.of(endpoint.toAddress()), List.of(new RoutingTable.Route(0, 0)));
+        environment.getNetwork().register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, reply) -> reply.respond(table));
+        environment.getNetwork().register(GuarantorMethods.VOTE, (_, request, reply) -> handleVote(request, reply));
+    }
+
+    /** Records {@code spend} unless it conflicts with a recorded one, as a vote request from elsewhere would. */
+    boolean tryRecord(Spend spend) {
+        List<Spend> recorded =
+                spendsByLock.computeIfAbsent(spend.inputs().getFirst().lockId(), _ -> new ArrayList<>());
+        return recorded.stream().noneMatch(spend::conflictsWith) && recorded.add(spend);
+    }
+
+    private void handleVote(VoteRequest request, Responder<VoteResponse> responder) {
+        List<Spend> spends = request.payments().stream().map(Payment::spend).toList();
+        requestedCount += spends.size();
+        if (behaviour == Behaviour.UNAVAILABLE) {
+            responder.fail(ErrorCode.UNAVAILABLE, "scripted failure");
+        } else if (behaviour != Behaviour.SILENT && spends.stream().noneMatch(isIgnored)) {
+            VoteResponse response = createResponse(spends);
+            long nowNanos = environment.getMonotonicNanos();
+            busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + serviceTime.toNanos() * spends.size();
+            environment.schedule(delay.plusNanos(busyUntilNanos - nowNanos), () -> responder.respond(response));
+        }
+    }
+
+    private VoteResponse createResponse(List<Spend> spends) {
+        List<VoteRefusal> refusals = new ArrayList<>();
+        for (int index = 0; index < spends.size(); index++) {
+            if (behaviour == Behaviour.FALSE_REFUSALS || !tryRecord(spends.get(index))) {
+                refusals.add(new VoteRefusal(index, RefusalCode.CONFLICT, null));
+            }
+        }
+        SigningKey signer = behaviour == Behaviour.INVALID_VOTES ? SigningKey.generate(environment.getRandom()) : key;
+        return VoteResponse.sign(
+                networkId, signer, spends.stream().map(Spend::id).toList(), refusals, table);
+    }
+}
