@@ -14,7 +14,7 @@ final class AdaptiveLimit {
     /** One pause, such as a garbage collection, makes at most this many windows slow. */
     private static final int TOLERATED_SLOW_WINDOWS = 2;
     /** The target is at least this part of the clients' timeouts, so clients that wait long are not refused early. */
-    private static final int TIMEOUT_DIVISOR = 3;
+    private static final int TIMEOUT_DIVISOR = 20;
 
     private static final double MAX_GROWTH_WHILE_LIMITING = 1.2;
     private static final double MAX_DECREASE = 0.5;
