@@ -10,11 +10,13 @@ import org.signonce.protocol.Committee;
  * @param maxBatchSize the largest number of payments in one vote request
  * @param batchIntervalMicros the least time between two batches of one committee, unless a batch is full
  * @param replyLingerMillis how long a decided payment waits for the others of its request
- * @param askAllGuarantors whether every operator is asked at once, not a quorum first
+ * @param askAllGuarantors whether every operator is asked at once, not a quorum first. It removes the hedge delay when an
+ *     operator stalls, and is off because it costs n / k times the guarantors' work. Turn it on where capacity is ample
+ *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
  * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
  * @param maxHedgeDelayMillis the longest such wait
  * @param maxPaymentsInFlight the upper bound of the adaptive limit on undecided payments
- * @param targetLatencyMillis the latency above which that limit decreases
+ * @param targetLatencyMillis the latency above which that limit applies
  * @param extraVoteAmount the amount from which {@code extraVotes} applies
  * @param extraVotes the number of votes beyond the threshold that such a payment requires
  * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox

@@ -20,7 +20,7 @@ import org.signonce.protocol.api.gateway.ReversalRequest;
 /** Open-loop load in virtual time, against guarantors that can vote for 500 payments per second each. */
 class OverloadTest {
     private static final int CAPACITY_PER_SECOND = 500;
-    private static final int TICKS_PER_SECOND = 50;
+    private static final int TICKS_PER_SECOND = 250;
 
     private final GatewayFixture fixture = new GatewayFixture(41, Map.of("ask_all_guarantors", true));
     private final List<Payer> payers =
@@ -31,6 +31,9 @@ class OverloadTest {
         final GatewayCredential credential;
         final boolean reversesFailures;
         int ratePerSecond;
+        /** Payments that are due, times {@code TICKS_PER_SECOND}. */
+        int credit;
+
         int attemptedCount;
         int acceptedCount;
 
@@ -42,7 +45,7 @@ class OverloadTest {
 
         void sendTick() {
             List<PaymentRequest> requests = new ArrayList<>();
-            for (int count = 0; count < ratePerSecond / TICKS_PER_SECOND; count++) {
+            for (credit += ratePerSecond; credit >= TICKS_PER_SECOND; credit -= TICKS_PER_SECOND) {
                 Payment payment = payers.get(attemptedCount++ % payers.size())
                         .signPayment(new Payee.Account(credential.merchant()));
                 requests.add(PaymentRequest.ofTerminal(
@@ -92,6 +95,33 @@ class OverloadTest {
 
         assertThat(abuser.acceptedCount).isLessThan(abuser.attemptedCount / 3);
         assertThat(honest.acceptedCount).isEqualTo(honest.attemptedCount);
+    }
+
+    /** With a batch per 5 ms, the fixed costs alone would exceed the guarantors' capacity. */
+    @Test
+    void batchesGrowWhenTheirFixedCostIsTheBottleneck() {
+        for (ScriptedGuarantor guarantor : fixture.guarantors) {
+            guarantor.serviceTime = Duration.ZERO;
+            guarantor.requestTime = Duration.ofMillis(8);
+        }
+        Source source = new Source(fixture.terminal, true, 1_000);
+
+        runLoad(3, source);
+
+        assertThat(source.acceptedCount).isEqualTo(source.attemptedCount);
+    }
+
+    /** A lower limit cannot cure a delay that no queue causes. */
+    @Test
+    void temporaryDelayAboveTheTargetRefusesNothing() {
+        fixture.guarantors.forEach(guarantor -> guarantor.serviceTime = Duration.ZERO);
+        Source source = new Source(fixture.terminal, true, 1_000);
+        runLoad(1, source);
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(120));
+
+        runLoad(2, source);
+
+        assertThat(source.acceptedCount).isEqualTo(source.attemptedCount);
     }
 
     /** Afterwards, the counts of each source cover this period only. */

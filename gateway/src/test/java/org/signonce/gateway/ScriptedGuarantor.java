@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
@@ -39,8 +38,8 @@ final class ScriptedGuarantor {
     Duration delay = Duration.ZERO;
     /** Requests wait in one queue, and each payment occupies it for this long. */
     Duration serviceTime = Duration.ZERO;
-    /** Requests with a matching spend get no answer. */
-    Predicate<Spend> isIgnored = _ -> false;
+    /** Each request also occupies the queue for this long, as an fsync would. */
+    Duration requestTime = Duration.ZERO;
 
     int requestedCount;
 
@@ -72,10 +71,11 @@ final class ScriptedGuarantor {
         requestedCount += spends.size();
         if (behaviour == Behaviour.UNAVAILABLE) {
             responder.fail(ErrorCode.UNAVAILABLE, "scripted failure");
-        } else if (behaviour != Behaviour.SILENT && spends.stream().noneMatch(isIgnored)) {
+        } else if (behaviour != Behaviour.SILENT) {
             VoteResponse response = createResponse(spends);
             long nowNanos = environment.getMonotonicNanos();
-            busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + serviceTime.toNanos() * spends.size();
+            busyUntilNanos =
+                    Math.max(busyUntilNanos, nowNanos) + requestTime.toNanos() + serviceTime.toNanos() * spends.size();
             environment.schedule(delay.plusNanos(busyUntilNanos - nowNanos), () -> responder.respond(response));
         }
     }

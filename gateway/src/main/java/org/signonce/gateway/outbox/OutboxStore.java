@@ -59,6 +59,7 @@ final class OutboxStore {
             }
         });
         recordEndPosition = Math.max(recordEndPosition, checkpointPosition);
+        log.deleteBefore(checkpointPosition);
         return List.copyOf(entries);
     }
 

@@ -1,90 +1,88 @@
 package org.signonce.gateway.payment;
 
 /**
- * A limit on concurrent payments that keeps their latency near a target, wherever the bottleneck is.
+ * A limit on concurrent payments that bounds their latency, wherever the bottleneck is.
  *
- * <p>The signal is the lowest latency of each window: it rises only when every payment waits in a queue, and not when a
- * burst arrives or one shard is slow. That takes several windows, in which a sudden overload would build a long queue.
- * So while the latest payment was slow, the limit is also capped at what the recent throughput completes in twice the
- * target. See journal/gateway-overload.md.
+ * <p>By Little's law, the limit is the recent peak throughput times the allowed latency. It applies only while payments
+ * are slower than the target or have just been refused, so a burst on an idle system is admitted. It does not shrink
+ * merely because latency is high: a smaller limit cannot cure a slow link, and makes batches less efficient. See
+ * journal/gateway-overload.md.
  */
 final class AdaptiveLimit {
     private static final long WINDOW_MILLIS = 100;
+    private static final long LIMITING_MEMORY_MILLIS = 500;
     private static final int MIN_LIMIT = 64;
-    /** One pause, such as a garbage collection, makes at most this many windows slow. */
-    private static final int TOLERATED_SLOW_WINDOWS = 2;
     /** The target is at least this part of the clients' timeouts, so clients that wait long are not refused early. */
     private static final int TIMEOUT_DIVISOR = 20;
+    /** The allowed latency, as a multiple of the target. */
+    private static final double ALLOWED_FACTOR = 1.8;
 
-    private static final double MAX_GROWTH_WHILE_LIMITING = 1.2;
-    private static final double MAX_DECREASE = 0.5;
-    private static final double THROUGHPUT_DECAY = 0.9;
+    private static final double THROUGHPUT_GAIN = 0.5;
+
+    /** The peak halves in 3.4 s, or in 0.4 s while it causes a latency of twice the target. */
+    private static final double SLOW_DECAY = 0.98;
+
+    private static final double FAST_DECAY = 0.85;
 
     private final int maxLimit;
     private final long minTargetMillis;
-    private double limit;
-    private double peakSamplesPerWindow;
-    private int slowWindowCount;
-    private boolean isLatestSampleSlow;
-    private long windowEndMillis = Long.MIN_VALUE;
-    private int sampleCount;
-    private long minLatencyMillis;
     private long targetMillis;
-    private boolean isLimiting;
+    private long latestLatencyMillis;
 
-    AdaptiveLimit(int maxLimit, long minTargetMillis) {
+    private long limitingUntilMillis = Long.MIN_VALUE;
+    private long windowStartMillis;
+    private long windowTargetMillis = Long.MAX_VALUE;
+    private int completionCount;
+    private double meanPerWindow;
+    private double peakPerWindow;
+
+    AdaptiveLimit(int maxLimit, long minTargetMillis, long nowMillis) {
         this.maxLimit = maxLimit;
         this.minTargetMillis = minTargetMillis;
-        this.limit = maxLimit;
+        this.targetMillis = minTargetMillis;
+        this.windowStartMillis = nowMillis;
     }
 
-    int getLimit() {
-        if (!isLatestSampleSlow) {
-            return (int) limit;
+    int getLimit(long nowMillis) {
+        if (!isSlow() && nowMillis >= limitingUntilMillis) {
+            return maxLimit;
         }
-        double queueLimit = Math.max(peakSamplesPerWindow, sampleCount) * 2 * targetMillis / WINDOW_MILLIS;
-        return (int) Math.min(limit, Math.max(MIN_LIMIT, queueLimit));
+        double limit = peakPerWindow * ALLOWED_FACTOR * targetMillis / WINDOW_MILLIS;
+        return (int) Math.min(maxLimit, Math.max(MIN_LIMIT, limit));
     }
 
-    /** Returns whether the last window with a sample was above the target. */
+    /** Returns whether the latest payment was slower than the target. */
     boolean isSlow() {
-        return slowWindowCount > 0;
+        return latestLatencyMillis > targetMillis;
     }
 
     /** Notes that a payment was refused because of the limit. */
-    void recordRefusal() {
-        isLimiting = true;
+    void recordRefusal(long nowMillis) {
+        limitingUntilMillis = nowMillis + LIMITING_MEMORY_MILLIS;
+    }
+
+    /** Notes that a payment got its certificate, in time or not. */
+    void recordCompletion() {
+        completionCount++;
     }
 
     /** Records the latency of a payment that was accepted or ran out of time. */
-    void recordLatency(long nowMillis, long latencyMillis, long timeoutMillis, int inFlightCount) {
-        if (nowMillis >= windowEndMillis) {
-            if (sampleCount > 0) {
-                adjustLimit(inFlightCount);
-            }
-            peakSamplesPerWindow = Math.max(sampleCount, peakSamplesPerWindow * THROUGHPUT_DECAY);
-            windowEndMillis = nowMillis + WINDOW_MILLIS;
-            sampleCount = 0;
-            minLatencyMillis = Long.MAX_VALUE;
-            targetMillis = Long.MAX_VALUE;
-            isLimiting = false;
+    void recordLatency(long nowMillis, long latencyMillis, long timeoutMillis) {
+        if (nowMillis - windowStartMillis >= WINDOW_MILLIS) {
+            closeWindow(nowMillis);
         }
-        sampleCount++;
-        minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
-        targetMillis = Math.min(targetMillis, Math.max(minTargetMillis, timeoutMillis / TIMEOUT_DIVISOR));
-        isLatestSampleSlow = latencyMillis > targetMillis;
+        windowTargetMillis = Math.min(windowTargetMillis, Math.max(minTargetMillis, timeoutMillis / TIMEOUT_DIVISOR));
+        targetMillis = windowTargetMillis;
+        latestLatencyMillis = latencyMillis;
     }
 
-    private void adjustLimit(int inFlightCount) {
-        // The square root damps the feedback, which arrives about one window late.
-        double factor = Math.sqrt((double) targetMillis / Math.max(1, minLatencyMillis));
-        if (factor >= 1) {
-            slowWindowCount = 0;
-            limit *= isLimiting ? Math.min(factor, MAX_GROWTH_WHILE_LIMITING) : 2;
-        } else if (++slowWindowCount > TOLERATED_SLOW_WINDOWS) {
-            // Fair sharing leaves a part of the limit unused, so only a limit far above the load is cut to it.
-            limit = Math.min(limit, 1.5 * inFlightCount) * Math.max(factor, MAX_DECREASE);
-        }
-        limit = Math.clamp(limit, Math.min(MIN_LIMIT, maxLimit), maxLimit);
+    private void closeWindow(long nowMillis) {
+        double perWindow = (double) completionCount * WINDOW_MILLIS / (nowMillis - windowStartMillis);
+        meanPerWindow += THROUGHPUT_GAIN * (perWindow - meanPerWindow);
+        double decay = latestLatencyMillis > 2 * targetMillis ? FAST_DECAY : SLOW_DECAY;
+        peakPerWindow = Math.max(meanPerWindow, peakPerWindow * decay);
+        windowStartMillis = nowMillis;
+        windowTargetMillis = Long.MAX_VALUE;
+        completionCount = 0;
     }
 }

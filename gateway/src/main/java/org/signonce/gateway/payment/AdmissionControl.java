@@ -37,7 +37,7 @@ public final class AdmissionControl {
                 "signonce_gateway_payment_limit",
                 "The lowest adaptive limit on payments in flight, over all committees.",
                 () -> loadsByCommittee.values().stream()
-                        .mapToInt(load -> load.limit.getLimit())
+                        .mapToInt(load -> load.limit.getLimit(environment.getMonotonicMillis()))
                         .min()
                         .orElse(config.maxPaymentsInFlight()));
     }
@@ -52,10 +52,10 @@ public final class AdmissionControl {
     }
 
     /** Reserves capacity until {@link #release}. The committee of the payment must be registered. */
-    boolean tryAdmit(PaymentRequest request, long connectionId) {
+    boolean tryAdmit(PaymentRequest request, long connectionId, long nowMillis) {
         CommitteeLoad load = getLoad(request);
         int unusedCount = config.maxPaymentsInFlight() - inFlightCount;
-        int limit = Math.min(load.limit.getLimit(), load.clients.getTotalCount() + unusedCount);
+        int limit = Math.min(load.limit.getLimit(nowMillis), load.clients.getTotalCount() + unusedCount);
         boolean isAnonymous = request.credential() == null;
         if (isAnonymous && !load.anonymousConnections.tryAcquire(connectionId, Math.ceilDiv(limit, 2))) {
             return false;
@@ -67,14 +67,17 @@ public final class AdmissionControl {
         if (isAnonymous) {
             load.anonymousConnections.release(connectionId);
         }
-        load.limit.recordRefusal();
-        congestedUntilMillis = environment.getMonotonicMillis() + CONGESTION_MEMORY_MILLIS;
+        load.limit.recordRefusal(nowMillis);
+        congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
         return false;
     }
 
     /** Frees the capacity of a payment on which no work remains, which may be after its deadline. */
-    void release(PaymentRequest request, long connectionId) {
+    void release(PaymentRequest request, long connectionId, boolean isCertified) {
         CommitteeLoad load = getLoad(request);
+        if (isCertified) {
+            load.limit.recordCompletion();
+        }
         load.clients.release(getClient(request));
         if (request.credential() == null) {
             load.anonymousConnections.release(connectionId);
@@ -84,7 +87,7 @@ public final class AdmissionControl {
 
     void recordLatency(PaymentRequest request, long nowMillis, long latencyMillis) {
         CommitteeLoad load = getLoad(request);
-        load.limit.recordLatency(nowMillis, latencyMillis, request.timeoutMillis(), load.clients.getTotalCount());
+        load.limit.recordLatency(nowMillis, latencyMillis, request.timeoutMillis());
         if (load.limit.isSlow()) {
             congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
         }
@@ -99,7 +102,10 @@ public final class AdmissionControl {
         return loadsByCommittee.computeIfAbsent(
                 request.payment().spend().committeeId(),
                 _ -> new CommitteeLoad(
-                        new AdaptiveLimit(config.maxPaymentsInFlight(), config.targetLatencyMillis()),
+                        new AdaptiveLimit(
+                                config.maxPaymentsInFlight(),
+                                config.targetLatencyMillis(),
+                                environment.getMonotonicMillis()),
                         new FairShareLimiter<>(),
                         new FairShareLimiter<>()));
     }

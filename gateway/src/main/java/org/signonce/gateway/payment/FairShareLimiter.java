@@ -6,11 +6,11 @@ import java.util.Map;
 /**
  * Divides a limit on concurrent work between clients, without a fixed share for each.
  *
- * <p>A client is admitted while it holds less than four times the unused part of the limit. A lone client can use 80% of
+ * <p>A client is admitted while it holds less than eight times the unused part of the limit. A lone client can use 89% of
  * the limit, and however many clients flood, one that holds little is admitted.
  */
 public final class FairShareLimiter<K> {
-    private static final int UNUSED_FACTOR = 4;
+    private static final int UNUSED_FACTOR = 8;
 
     private final Map<K, Integer> countsByClient = new HashMap<>();
     private int totalCount;

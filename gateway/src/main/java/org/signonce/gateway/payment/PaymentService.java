@@ -38,7 +38,7 @@ public final class PaymentService {
     private final CertificateStore certificates;
     private final PaymentMetrics metrics;
     private final AttemptTable attempts = new AttemptTable();
-    private final Map<Integer, PaymentBatcher<PaymentAttempt>> batchersByCommittee = new HashMap<>();
+    private final Map<Integer, PaymentBatcher> batchersByCommittee = new HashMap<>();
     private boolean isStopping;
 
     public PaymentService(
@@ -110,7 +110,7 @@ public final class PaymentService {
         if (refusal != null) {
             return refusal;
         }
-        if (!admission.tryAdmit(request, connectionId)) {
+        if (!admission.tryAdmit(request, connectionId, nowMillis)) {
             return RefusalCode.OVERLOADED;
         }
         int extraVotes =
@@ -120,12 +120,12 @@ public final class PaymentService {
         attempt.tryAddListener(listener);
         attempts.add(attempt);
         batchersByCommittee
-                .computeIfAbsent(spend.committeeId(), _ -> new PaymentBatcher<>(environment, config, this::startBatch))
+                .computeIfAbsent(spend.committeeId(), _ -> new PaymentBatcher(environment, config, this::startBatch))
                 .add(attempt);
         return null;
     }
 
-    private void startBatch(List<PaymentAttempt> admitted) {
+    private void startBatch(List<PaymentAttempt> admitted, Runnable onFinished) {
         metrics.recordBatchSize(admitted.size());
         long nowMillis = environment.getMonotonicMillis();
         long latestDeadlineMillis = nowMillis;
@@ -140,18 +140,20 @@ public final class PaymentService {
                 endAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
             }
         }
-        if (!batch.isEmpty()) {
-            BatchDeadline deadline = new BatchDeadline(batch);
-            deadline.expireAttempts();
+        if (batch.isEmpty()) {
+            onFinished.run();
+        } else {
+            RunningBatch running = new RunningBatch(batch, onFinished);
+            running.expireAttempts();
             receiver.collectCertificates(
                     batch,
                     CollectionPurpose.ACCEPTANCE,
                     Duration.ofMillis(latestDeadlineMillis - nowMillis),
-                    decided -> storeCertified(decided, deadline));
+                    decided -> storeCertified(decided, running));
         }
     }
 
-    private void storeCertified(List<PaymentAttempt> decided, BatchDeadline deadline) {
+    private void storeCertified(List<PaymentAttempt> decided, RunningBatch running) {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
         List<PaymentAttempt> certified = new ArrayList<>(decided.size());
@@ -168,10 +170,10 @@ public final class PaymentService {
                 certified.add(attempt);
             }
         }
-        deadline.countEnded(decided.size() - certified.size());
+        running.countEnded(decided.size() - certified.size());
         certificates.storeCertificates(certified, (stored, isDurable) -> {
             acceptStored(stored, isDurable);
-            deadline.countEnded(stored.size());
+            running.countEnded(stored.size());
         });
     }
 
@@ -194,7 +196,7 @@ public final class PaymentService {
         if (attempt.getOutcome() == null) {
             deliverOutcome(attempt, outcome, nowMillis);
         }
-        admission.release(attempt.request, attempt.connectionId);
+        admission.release(attempt.request, attempt.connectionId, attempt.getCertificate() != null);
     }
 
     private void deliverOutcome(PaymentAttempt attempt, PaymentOutcome outcome, long nowMillis) {
@@ -223,13 +225,15 @@ public final class PaymentService {
         return receiver.createTimeCheck(certificates.getBacklogAgeMillis());
     }
 
-    /** One timer for the deadlines of a batch. */
-    private final class BatchDeadline {
+    /** Tracks the attempts of one batch to their end, with one timer for all deadlines. */
+    private final class RunningBatch {
         private final List<PaymentAttempt> batch;
+        private final Runnable onFinished;
         private Cancellable timer = Cancellable.NONE;
         private int runningCount;
 
-        BatchDeadline(List<PaymentAttempt> batch) {
+        RunningBatch(List<PaymentAttempt> batch, Runnable onFinished) {
+            this.onFinished = onFinished;
             this.batch = batch;
             this.runningCount = batch.size();
         }
@@ -238,6 +242,7 @@ public final class PaymentService {
             runningCount -= count;
             if (runningCount == 0) {
                 timer.cancel();
+                onFinished.run();
             }
         }
 

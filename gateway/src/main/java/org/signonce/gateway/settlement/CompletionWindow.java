@@ -10,7 +10,10 @@ import org.signonce.runtime.Environment;
  */
 final class CompletionWindow {
     private static final int MIN_BYTES = 8 << 10;
-    private static final int MAX_BYTES = 512 << 10;
+    private static final int MAX_BYTES = 1 << 20;
+    /** An entry also costs a round of messages and fsyncs, however small it is. */
+    private static final int ENTRY_OVERHEAD_BYTES = 8 << 10;
+
     private static final long MAX_FAST_MILLIS = 75;
     /** An attempt that waits for a silent operator uses no capacity, so it leaves the window after this time. */
     private static final Duration MAX_SLOT_TIME = Duration.ofMillis(250);
@@ -29,7 +32,8 @@ final class CompletionWindow {
         return bytesInFlight < limitBytes;
     }
 
-    Slot acquireSlot(int bytes) {
+    Slot acquireSlot(int payloadBytes) {
+        int bytes = payloadBytes + ENTRY_OVERHEAD_BYTES;
         bytesInFlight += bytes;
         return new Slot(bytes);
     }
