@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,27 @@ class SettlementTest {
                 .isTrue();
         ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
         assertThat(ledger.getBalance(merchant)).isEqualTo(5000);
+    }
+
+    @Test
+    void gapsBeyondTheRangeLimitStaySpendableExactlyOnce() {
+        int spendCount = 2 * LockStatus.MAX_SPENT_RANGES;
+        ledger.submit(IntStream.range(0, spendCount)
+                .mapToObj(index -> ledger.certify(ledger.createSpend(lock, 3L * index, 1, merchant)))
+                .toList());
+        LockStatus status = ledger.getLock(lock.lock());
+
+        List<Decision> decisions = ledger.submit(List.of(
+                ledger.certify(ledger.createSpend(lock, 1, 2, merchant)),
+                ledger.certify(ledger.createSpend(lock, 2, 1, merchant)),
+                ledger.certify(ledger.createSpend(lock, 4, 3, merchant))));
+
+        assertThat(status.spentRanges().getIntervalCount()).isEqualTo(LockStatus.MAX_SPENT_RANGES);
+        assertThat(status.spentAmount()).isEqualTo(spendCount);
+        assertThat(decisions)
+                .extracting(Decision::outcome)
+                .containsExactly(Outcome.SETTLED, Outcome.CLAIMED, Outcome.CLAIMED);
+        assertThat(ledger.getLock(lock.lock()).spentAmount()).isEqualTo(spendCount + 2);
     }
 
     @Test

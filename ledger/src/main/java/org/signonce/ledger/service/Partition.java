@@ -109,21 +109,22 @@ public final class Partition {
         changeListener = listener;
     }
 
-    /**
-     * Fails the request and returns false unless the state is current. Without its mirror, a partition still answers
-     * until the first command that it cannot commit.
-     */
-    boolean admit(Responder<?> responder) {
+    /** Fails the request and returns false unless the state is current. */
+    boolean admitUncommitted(Responder<?> responder) {
         if (!isServing) {
             responder.fail(
                     ErrorCode.UNAVAILABLE, "partition=%d is recovering or stopping".formatted(setup.partition()));
-            return false;
         }
+        return isServing;
+    }
+
+    /** Like {@link #admitUncommitted}, but also refuses while the state waits for an unreachable mirror. */
+    boolean admit(Responder<?> responder) {
         if (!log.isMirrorReachable() && log.getUncommittedBytes() > 0) {
             responder.fail(ErrorCode.UNAVAILABLE, "partition=%d cannot reach its mirror".formatted(setup.partition()));
             return false;
         }
-        return true;
+        return admitUncommitted(responder);
     }
 
     /** Applies {@code command}, and logs it if it had an effect. */

@@ -154,7 +154,7 @@ public final class QueryService {
      * uncommitted close too, so the reply need not wait.
      */
     private void sendTime(Hash nonce, Responder<TimeReply> responder) {
-        if (partition.admit(responder)) {
+        if (partition.admitUncommitted(responder)) {
             responder.respond(TimeReply.sign(
                     networkId,
                     nonce,

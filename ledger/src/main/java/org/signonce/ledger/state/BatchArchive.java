@@ -146,7 +146,12 @@ public final class BatchArchive {
                         batch.confirmedHeader());
         Lock lock = new Lock(
                 entry.terms(), entry.amount(), subtree.leaves().get(indexInPage).fundingId());
-        return new LockStatus(lock, proof, entry.spentRanges(), entry.state());
+        return new LockStatus(
+                lock,
+                proof,
+                entry.spentCoins().ranges(),
+                entry.state(),
+                entry.spentCoins().amount());
     }
 
     /** Appends the next batch. */

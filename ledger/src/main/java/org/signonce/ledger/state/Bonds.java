@@ -125,7 +125,6 @@ final class Bonds {
                 bond.paidAmount = Accounts.addSaturated(bond.paidAmount, payment);
                 batch.addEntry(Entries.encodeClaimPayment(claim.spendId(), operator, claim.payee(), payment));
                 batch.creditAccount(claim.payee(), payment);
-                batch.flushEntries();
             }
             List<PublicKey> otherOperators = claim.operators().stream()
                     .filter(other -> !other.equals(operator))

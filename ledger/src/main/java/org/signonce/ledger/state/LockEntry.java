@@ -2,7 +2,6 @@ package org.signonce.ledger.state;
 
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
-import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.codec.ByteReader;
@@ -21,7 +20,7 @@ record LockEntry(
         long amount,
         long createdHeight,
         int leafIndex,
-        IntervalSet spentRanges,
+        SpentCoins spentCoins,
         SpendHistory.Cursor historyCursor,
         LockStatus.State state,
         boolean hasSpendNotes)
@@ -34,7 +33,7 @@ record LockEntry(
                 reader.readVarint(),
                 reader.readVarint(),
                 SnapshotParts.readInt(reader),
-                IntervalSet.readFrom(reader),
+                SpentCoins.readFrom(reader),
                 SpendHistory.Cursor.readFrom(reader),
                 LockStatus.State.fromId(reader.readByte()),
                 true);
@@ -46,12 +45,12 @@ record LockEntry(
 
     LockEntry toClosed(LockStatus.State finalState) {
         return new LockEntry(
-                RowIndex.NO_ROW, terms, amount, createdHeight, leafIndex, spentRanges, historyCursor, finalState, true);
+                RowIndex.NO_ROW, terms, amount, createdHeight, leafIndex, spentCoins, historyCursor, finalState, true);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.write(terms).writeVarint(amount).writeVarint(createdHeight).writeVarint(leafIndex);
-        writer.write(spentRanges).write(historyCursor).writeByte(state.getId());
+        writer.write(spentCoins).write(historyCursor).writeByte(state.getId());
     }
 }

@@ -8,7 +8,6 @@ import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.api.ledger.LockStatus;
@@ -53,8 +52,8 @@ final class LockTable {
     private final RowIndex firstRowsByOwner;
     private final HistoryIndex historyIndex;
 
-    /** The spent ranges of the locks whose {@link #SPENT_PREFIX} is {@link #FRAGMENTED}. */
-    private final Int2ObjectOpenHashMap<IntervalSet> fragmentedRanges = new Int2ObjectOpenHashMap<>();
+    /** The spent coins of the locks whose {@link #SPENT_PREFIX} is {@link #FRAGMENTED}. */
+    private final Int2ObjectOpenHashMap<SpentCoins> fragmentedCoins = new Int2ObjectOpenHashMap<>();
 
     private int rowCount;
     private int firstFreeRow = RowIndex.NO_ROW;
@@ -142,7 +141,7 @@ final class LockTable {
                 definitions.get(row, AMOUNT),
                 states.get(row, HEIGHT_AND_FLAGS) >>> 8,
                 (int) committeeAndLeaf,
-                getSpentRanges(row),
+                getSpentCoins(row),
                 new SpendHistory.Cursor(
                         chain >>> 8,
                         (int) (chain & 0xff),
@@ -156,14 +155,14 @@ final class LockTable {
     /** Marks the coins of {@code input} as spent in the live lock {@code entry}, and closes it if none remain. */
     void spend(LockEntry entry, Input input, SpendHistory.Cursor cursor) {
         int row = entry.row();
-        IntervalSet spentRanges = entry.spentRanges().add(input.offset(), input.end());
-        if (spentRanges.getIntervalCount() == 1 && spentRanges.getStart(0) == 0) {
+        SpentCoins spentCoins = entry.spentCoins().add(input);
+        if (spentCoins.isPrefix()) {
             if (states.get(row, SPENT_PREFIX) == FRAGMENTED) {
-                fragmentedRanges.remove(row);
+                fragmentedCoins.remove(row);
             }
-            states.set(row, SPENT_PREFIX, spentRanges.getEnd(0));
+            states.set(row, SPENT_PREFIX, spentCoins.amount());
         } else {
-            fragmentedRanges.put(row, spentRanges);
+            fragmentedCoins.put(row, spentCoins);
             states.set(row, SPENT_PREFIX, FRAGMENTED);
         }
         states.set(row, CHAIN_POINTER_AND_LENGTH, cursor.chainPointer() << 8 | cursor.chainLength());
@@ -191,7 +190,7 @@ final class LockTable {
         historyIndex.put(HistoryIndex.Kind.CLOSED_LOCK, getId(row), entry.toClosed(finalState));
         rowsById.remove(definitions.get(row, ID), row);
         unlinkFromOwner(row);
-        fragmentedRanges.remove(row);
+        fragmentedCoins.remove(row);
         queuedReclaimCount -= isReclaimQueued(row) ? 1 : 0;
         for (int column = 0; column < STATE_COLUMNS; column++) {
             states.set(row, column, 0);
@@ -199,7 +198,7 @@ final class LockTable {
         setLinks(row, RowIndex.NO_ROW, firstFreeRow);
         firstFreeRow = row;
         liveCount--;
-        long unspentAmount = entry.amount() - entry.spentRanges().getTotalLength();
+        long unspentAmount = entry.amount() - entry.spentCoins().amount();
         unspentTotal -= unspentAmount;
         return unspentAmount;
     }
@@ -212,8 +211,8 @@ final class LockTable {
         writer.writeVarint(rowCount)
                 .writeInt(firstFreeRow)
                 .writeVarint(unspentTotal)
-                .writeVarint(fragmentedRanges.size());
-        fragmentedRanges
+                .writeVarint(fragmentedCoins.size());
+        fragmentedCoins
                 .int2ObjectEntrySet()
                 .fastForEach(entry -> writer.writeVarint(entry.getIntKey()).write(entry.getValue()));
     }
@@ -225,9 +224,9 @@ final class LockTable {
         unspentTotal = reader.readVarint();
         int fragmentedCount = SnapshotParts.readInt(reader);
         // Without its final capacity, the map would receive its keys in hash order and degrade to quadratic time.
-        fragmentedRanges.ensureCapacity(fragmentedCount);
+        fragmentedCoins.ensureCapacity(fragmentedCount);
         for (int index = 0; index < fragmentedCount; index++) {
-            fragmentedRanges.put(SnapshotParts.readInt(reader), IntervalSet.readFrom(reader));
+            fragmentedCoins.put(SnapshotParts.readInt(reader), SpentCoins.readFrom(reader));
         }
         for (int row = 0; row < rowCount; row++) {
             if (hasFlag(row, LIVE)) {
@@ -241,12 +240,9 @@ final class LockTable {
         }
     }
 
-    private IntervalSet getSpentRanges(int row) {
+    private SpentCoins getSpentCoins(int row) {
         long spentPrefix = states.get(row, SPENT_PREFIX);
-        if (spentPrefix == FRAGMENTED) {
-            return fragmentedRanges.get(row);
-        }
-        return spentPrefix == 0 ? IntervalSet.EMPTY : IntervalSet.EMPTY.add(0, spentPrefix);
+        return spentPrefix == FRAGMENTED ? fragmentedCoins.get(row) : SpentCoins.ofPrefix(spentPrefix);
     }
 
     /** Inserts the row in second position, which leaves the owner index unchanged. */

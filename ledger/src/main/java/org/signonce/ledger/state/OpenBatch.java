@@ -24,6 +24,9 @@ import org.signonce.protocol.crypto.PublicKey;
 final class OpenBatch {
     private static final int PAGE_BYTES = 128 << 10;
 
+    /** Keeps a block within one export page. The entries of a whole certificate bundle are always smaller. */
+    private static final int MAX_BLOCK_BYTES = 1 << 20;
+
     /** Credits to one account are summed until this many accounts are pending. */
     private static final int MAX_PENDING_ACCOUNTS = 1 << 15;
 
@@ -76,6 +79,9 @@ final class OpenBatch {
 
     void addEntry(Encodable entry) {
         Entries.writeFramed(pendingEntries, scratch, entry);
+        if (pendingEntries.size() >= MAX_BLOCK_BYTES) {
+            flushEntries();
+        }
     }
 
     /** Stores the entries added since the last call as one block. */

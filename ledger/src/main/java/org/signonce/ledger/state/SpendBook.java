@@ -102,7 +102,7 @@ final class SpendBook {
     }
 
     private List<SpendHistory.SpentRange> findOverlaps(LockEntry lock, Input input, int maxCount) {
-        return lock.spentRanges().overlaps(input.offset(), input.end())
+        return lock.spentCoins().ranges().overlaps(input.offset(), input.end())
                 ? spendHistory.findOverlaps(lock.historyCursor(), input, maxCount)
                 : List.of();
     }

@@ -15,17 +15,20 @@ import org.signonce.protocol.codec.Encodable;
  * A lock as the ledger holds it.
  *
  * @param proof null until the batch that created the lock is confirmed
- * @param spentRanges the coins that settled spends have consumed
+ * @param spentRanges covers the coins that settled spends have consumed. It is exact until it exceeds {@link
+ *     #MAX_SPENT_RANGES} intervals; then its lowest gaps are merged away, although their coins stay spendable.
+ * @param spentAmount the exact number of consumed coins
  */
-public record LockStatus(Lock lock, @Nullable LockProof proof, IntervalSet spentRanges, State state)
+public record LockStatus(Lock lock, @Nullable LockProof proof, IntervalSet spentRanges, State state, long spentAmount)
         implements Encodable {
+    public static final int MAX_SPENT_RANGES = 256;
     /** The encoding is the index in {@link #STATES}. */
     public enum State {
         OPEN,
         /** Still spendable; the reclaim runs in the first batch at or past the fallback time. */
         RECLAIM_QUEUED,
         FULLY_SPENT,
-        /** The coins outside {@code spentRanges} went to the owner's account. */
+        /** The unspent coins went to the owner's account. */
         RECLAIMED;
 
         private static final List<State> STATES = List.of(OPEN, RECLAIM_QUEUED, FULLY_SPENT, RECLAIMED);
@@ -45,7 +48,8 @@ public record LockStatus(Lock lock, @Nullable LockProof proof, IntervalSet spent
                 Lock.readFrom(reader),
                 reader.readOptional(LockProof::readFrom),
                 IntervalSet.readFrom(reader),
-                State.fromId(reader.readByte()));
+                State.fromId(reader.readByte()),
+                reader.readVarint());
     }
 
     /** Returns the lock with its proof, or null until it is confirmed. */
@@ -54,11 +58,15 @@ public record LockStatus(Lock lock, @Nullable LockProof proof, IntervalSet spent
     }
 
     public long getUnspentAmount() {
-        return lock.amount() - spentRanges.getTotalLength();
+        return lock.amount() - spentAmount;
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.write(lock).writeOptional(proof).write(spentRanges).writeByte(state.getId());
+        writer.write(lock)
+                .writeOptional(proof)
+                .write(spentRanges)
+                .writeByte(state.getId())
+                .writeVarint(spentAmount);
     }
 }
