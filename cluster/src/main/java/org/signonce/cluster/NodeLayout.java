@@ -10,8 +10,6 @@ public final class NodeLayout {
     public static final int DEFAULT_FIRST_PORT = 7100;
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
-    private static final int LEDGER_NODES_PER_PARTITION = 1;
-
     private NodeLayout() {}
 
     public static int countNodes(Topology topology) {
@@ -122,7 +120,7 @@ public final class NodeLayout {
     private static int getGroupSize(Topology topology, Role role) {
         return switch (role) {
             case GUARANTOR -> topology.nodesPerOperator();
-            case LEDGER -> LEDGER_NODES_PER_PARTITION;
+            case LEDGER -> topology.ledgerMirrors() ? 2 : 1;
             case GATEWAY -> Topology.GATEWAYS_PER_GROUP;
             case WATCHTOWER -> 1;
         };

@@ -21,8 +21,9 @@ import org.signonce.protocol.crypto.PublicKey;
  * @param threshold k, the number of votes in a certificate
  * @param committees number of genesis committees; 0 selects {@code operators / committeeSize}
  * @param shardsPerCommittee initial shards of a committee at each operator; 0 selects {@code nodesPerOperator}
- * @param replicationFactor members of each shard; 0 selects the default
+ * @param replicationFactor members of each shard; 0 selects 3, or {@code nodesPerOperator} if that is less
  * @param ledgerPartitions number of ledger partitions
+ * @param ledgerMirrors whether each ledger partition has a synchronous mirror
  * @param gatewayGroups number of groups of three gateways
  * @param watchtowers number of watchtower processes
  * @param batchIntervalMillis ledger time between two batches
@@ -45,6 +46,7 @@ public record Topology(
         int shardsPerCommittee,
         int replicationFactor,
         int ledgerPartitions,
+        boolean ledgerMirrors,
         int gatewayGroups,
         int watchtowers,
         long batchIntervalMillis,
@@ -68,7 +70,7 @@ public record Topology(
         }
         committees = committees == 0 ? operators / committeeSize : committees;
         shardsPerCommittee = shardsPerCommittee == 0 ? nodesPerOperator : shardsPerCommittee;
-        replicationFactor = replicationFactor == 0 ? 1 : replicationFactor;
+        replicationFactor = replicationFactor == 0 ? Math.min(3, nodesPerOperator) : replicationFactor;
         requireAtLeast("replication_factor", replicationFactor, 1);
         requireAtLeast("nodes_per_operator", nodesPerOperator, replicationFactor);
         requireAtLeast("committees", committees, 1);
@@ -130,6 +132,7 @@ public record Topology(
         private int replicationFactor;
         private final Map<String, Object> controller = new TreeMap<>();
         private int ledgerPartitions = 2;
+        private boolean ledgerMirrors = true;
         private int gatewayGroups = 1;
         private int watchtowers = 2;
         private long batchIntervalMillis = NetworkParameters.DEFAULT_BATCH_INTERVAL_MILLIS;
@@ -185,6 +188,11 @@ public record Topology(
 
         public Builder ledgerPartitions(int value) {
             ledgerPartitions = value;
+            return this;
+        }
+
+        public Builder ledgerMirrors(boolean value) {
+            ledgerMirrors = value;
             return this;
         }
 
@@ -248,6 +256,7 @@ public record Topology(
                     shardsPerCommittee,
                     replicationFactor,
                     ledgerPartitions,
+                    ledgerMirrors,
                     gatewayGroups,
                     watchtowers,
                     batchIntervalMillis,
