@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
         name = "bench",
         description = "Run a workload, check the recorded history and report rate, latency and CPU per transfer.",
         footer = "%nExample: signonce bench --workload workloads/peak.json --rate 5000 --duration 60 --output json",
-        subcommands = {MergeCommand.class})
+        subcommands = {PrepareCommand.class, MergeCommand.class})
 public final class BenchCommand implements Callable<Integer> {
     /** Not the system's temporary directory, which may be in memory, where an fsync costs nothing. */
     private static final Path TEMPORARY_PARENT = Path.of(".signonce");

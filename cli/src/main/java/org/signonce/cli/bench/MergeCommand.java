@@ -1,5 +1,6 @@
 package org.signonce.cli.bench;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.signonce.runtime.config.Json;
 import org.signonce.testkit.report.FaultEvent;
 import org.signonce.testkit.report.ReportBuilder;
 import org.signonce.testkit.report.ResourceUsage;
+import org.signonce.testkit.report.UsageLog;
 import org.signonce.testkit.report.WorkerResult;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,25 +30,24 @@ final class MergeCommand implements Callable<Integer> {
             description = "Each worker's result.json.")
     private List<Path> resultFiles = new ArrayList<>();
 
-    @Option(
-            names = "--usage",
-            arity = "1..*",
-            paramLabel = "FILE",
-            description = "Each server's 'bench monitor' output.")
+    @Option(names = "--usage", arity = "1..*", paramLabel = "FILE", description = "Each node's .usage file.")
     private List<Path> usageFiles = new ArrayList<>();
 
     @Option(names = "--faults", paramLabel = "FILE", description = "A JSON list of the faults injected from outside.")
     private @Nullable Path faultFile;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
+        List<WorkerResult> results = resultFiles.stream()
+                .map(file -> Json.read(file, WorkerResult.class))
+                .toList();
+        long startTimeMs = results.getFirst().startTimeMs();
+        long endTimeMs = startTimeMs + results.getFirst().seconds().size() * 1_000L;
+        List<ResourceUsage> nodeUsage = new ArrayList<>();
+        for (Path file : usageFiles) {
+            nodeUsage.add(UsageLog.readInterval(file, startTimeMs, endTimeMs));
+        }
         List<FaultEvent> faults = faultFile == null ? List.of() : List.of(Json.read(faultFile, FaultEvent[].class));
-        var builder = new ReportBuilder(readFiles(resultFiles, WorkerResult.class));
-        return BenchCommand.printReport(
-                output, builder.buildReport(readFiles(usageFiles, ResourceUsage.class), faults));
-    }
-
-    private static <T> List<T> readFiles(List<Path> files, Class<T> type) {
-        return files.stream().map(file -> Json.read(file, type)).toList();
+        return BenchCommand.printReport(output, new ReportBuilder(results).buildReport(nodeUsage, faults));
     }
 }

@@ -56,7 +56,7 @@ final class CheaterGate implements TerminalObserver {
         this.context = context;
         this.history = history;
         this.credential = context.getMerchants().issueTerminalCredential(0, TERMINAL_ID);
-        this.tapTimeout = Duration.ofMillis(context.getWorkload().traffic().tapTimeoutMs());
+        this.tapTimeout = Duration.ofMillis(context.getWorkload().traffic().tapTimeoutMillis());
         this.gatewayClient = new GatewayClient(environment);
         this.terminals = environment.callOnLoop(() -> {
             return TerminalHost.open(environment, context.getDirectory(), TerminalConfig.DEFAULT, (_, _) -> null, this);

@@ -58,7 +58,7 @@ final class CoinPool {
     static long fetchLastingFallbackTimeMs(Cheater cheater) throws InterruptedException {
         RunContext context = cheater.getContext();
         return context.getLedger().fetchTimeMillis()
-                + context.getWorkload().traffic().lockLifetimeMs();
+                + context.getWorkload().traffic().lockLifetimeMillis();
     }
 
     static CoinPool fundLocks(Cheater cheater, Order order) throws InterruptedException {

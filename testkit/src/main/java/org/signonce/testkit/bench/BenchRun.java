@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.signonce.checker.CheckReport;
 import org.signonce.checker.HistoryChecker;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.testkit.adversary.Adversaries;
+import org.signonce.testkit.fault.FaultSchedule;
 import org.signonce.testkit.load.HonestTraffic;
 import org.signonce.testkit.report.AttemptStatistics;
 import org.signonce.testkit.report.FaultEvent;
@@ -23,11 +25,12 @@ import org.signonce.testkit.report.UsageMonitor;
 import org.signonce.testkit.report.VerifyTimer;
 import org.signonce.testkit.report.WorkerResult;
 import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.workload.FaultSpec;
 import org.signonce.testkit.workload.TrafficSpec;
 import org.signonce.testkit.workload.Workload;
 
 /** Runs one worker's share of a workload: start, fund, warm up, measure, drain, export and check. */
-public final class BenchRun {
+public final class BenchRun implements AutoCloseable {
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
     private static final int PROGRESS_INTERVAL_SECONDS = 10;
     private static final long START_DELAY_MS = 500;
@@ -44,12 +47,19 @@ public final class BenchRun {
     private final BenchOptions options;
     private final TrafficSpec traffic;
     private final List<Scenario> scenarios;
+    private final FaultSchedule faultSchedule;
 
     private BenchRun(RunContext context, BenchOptions options) {
         this.context = context;
         this.options = options;
         this.traffic = context.getWorkload().traffic();
         this.scenarios = Adversaries.createScenarios(context.getWorkload());
+        this.faultSchedule = new FaultSchedule(
+                context,
+                scenarios.stream()
+                        .flatMap(scenario -> scenario.listUnhealthyOperators().stream())
+                        .collect(Collectors.toSet()),
+                fault -> scenarios.forEach(scenario -> scenario.onFaultHealed(fault)));
     }
 
     /** Blocks for the whole run. Everything that it started has stopped when it returns or throws. */
@@ -62,8 +72,9 @@ public final class BenchRun {
         try (LocalCluster cluster = existingCluster != null
                         ? LocalCluster.attach(existingCluster)
                         : LocalCluster.create(options.getPrivateClusterDirectory(), workload.topology());
-                var context = new RunContext(workload, options, cluster)) {
-            measurement = new BenchRun(context, options).runPhases();
+                var context = new RunContext(workload, options, cluster);
+                var run = new BenchRun(context, options)) {
+            measurement = run.runPhases();
             counters = context.getCounters().toSortedMap();
         }
         options.progress().accept("Checking the history");
@@ -81,9 +92,16 @@ public final class BenchRun {
                 check);
     }
 
+    @Override
+    public void close() {
+        faultSchedule.close();
+    }
+
     private Measurement runPhases() throws IOException, InterruptedException {
         requireLastingLocks();
+        requireSupportedFaults();
         if (options.existingCluster() == null) {
+            faultSchedule.configureCluster();
             context.runTasks(createTasks(scenario -> scenario.configureCluster(context)));
             options.progress()
                     .accept("Starting %d nodes"
@@ -103,9 +121,13 @@ public final class BenchRun {
         var ledgerRecorder = new LedgerRecorder(context);
         ledgerRecorder.awaitSettlement(hasFailedTaps() ? 2 : 1);
         context.runTasks(createTasks(Scenario::finish));
+        countExitedNodes();
         ledgerRecorder.recordBatches(options.getHistoryDirectory());
         return new Measurement(
-                startTimeMs, honestTraffic.collectSeconds(0, traffic.sumDurationSeconds()), usage, List.of());
+                startTimeMs,
+                honestTraffic.collectSeconds(0, traffic.sumDurationSeconds()),
+                usage,
+                faultSchedule.listEvents());
     }
 
     /** Honest wallets do not renew, so their locks must outlast the run; expiring locks belong to cheating senders. */
@@ -114,11 +136,38 @@ public final class BenchRun {
         long minLifetimeMs = parameters.acceptMarginMillis()
                 + 2 * parameters.getSettlementMarginMillis()
                 + 1_100L * (traffic.warmupSeconds() + traffic.sumDurationSeconds());
-        if (traffic.lockLifetimeMs() < minLifetimeMs) {
+        if (traffic.lockLifetimeMillis() < minLifetimeMs) {
             throw new ConfigException(
-                    "traffic.lock_lifetime_ms must cover the run and the accept margin: expected at least %d, got %d"
-                            .formatted(minLifetimeMs, traffic.lockLifetimeMs()),
+                    "traffic.lock_lifetime_millis must cover the run and the accept margin: expected at least %d, got %d"
+                            .formatted(minLifetimeMs, traffic.lockLifetimeMillis()),
                     null);
+        }
+    }
+
+    private void requireSupportedFaults() {
+        FaultSpec faults = context.getWorkload().faults();
+        if (options.existingCluster() != null && faults.needsWrappedNodes()) {
+            throw new ConfigException(
+                    "power_loss, partition, full_disk, slow_disk and clock_step need a private cluster", null);
+        }
+        if (options.share().count() > 1
+                && faults.listActions().stream()
+                        .anyMatch(action -> !action.type().isReconfiguration())) {
+            throw new ConfigException(
+                    "with several workers, only shard_split, shard_merge and shard_move are supported", null);
+        }
+    }
+
+    /** A node that ended by itself is a defect even if the quorum hid it from the shoppers. */
+    private void countExitedNodes() {
+        if (options.existingCluster() != null) {
+            return;
+        }
+        for (NodeSpec node : context.getCluster().getDeployment().nodes()) {
+            if (context.getCluster().findProcess(node).isEmpty()) {
+                context.getCounters().increment("exited_nodes");
+                options.progress().accept("Node %s exited unexpectedly".formatted(node.name()));
+            }
         }
     }
 
@@ -163,6 +212,12 @@ public final class BenchRun {
             scenario.start();
         });
         tasks.add(() -> usage.set(UsageMonitor.measureInterval(listUsageSubjects(), startTimeMs, endTimeMs)));
+        if (options.share().index() == 0) {
+            tasks.add(() -> {
+                sleepUntil(startTimeMs);
+                faultSchedule.runFaults();
+            });
+        }
         tasks.add(() -> printProgress(honestTraffic, startTimeMs));
         context.runTasks(tasks);
         return Objects.requireNonNull(usage.get());

@@ -65,7 +65,7 @@ final class ArrivalProcess {
         Bursts bursts = traffic.bursts();
         long timeMs = Math.floorDiv(timeNanos, NANOS_PER_MILLI);
         boolean isExtra = isInBurst(timeMs) && random.nextDouble() * bursts.rateMultiplier() >= 1;
-        return isExtra ? (int) Math.abs(Math.floorDiv(timeMs, bursts.intervalMs())) : -1;
+        return isExtra ? (int) Math.abs(Math.floorDiv(timeMs, bursts.intervalMillis())) : -1;
     }
 
     private double getPhaseRate(long timeMs) {
@@ -86,12 +86,12 @@ final class ArrivalProcess {
 
     private double getBurstFactor(long timeMs) {
         Bursts bursts = traffic.bursts();
-        double meanFactor = 1 + (bursts.rateMultiplier() - 1) * bursts.durationMs() / bursts.intervalMs();
+        double meanFactor = 1 + (bursts.rateMultiplier() - 1) * bursts.durationMillis() / bursts.intervalMillis();
         return (isInBurst(timeMs) ? bursts.rateMultiplier() : 1) / meanFactor;
     }
 
     private boolean isInBurst(long timeMs) {
         Bursts bursts = traffic.bursts();
-        return Math.floorMod(timeMs, bursts.intervalMs()) >= bursts.intervalMs() - bursts.durationMs();
+        return Math.floorMod(timeMs, bursts.intervalMillis()) >= bursts.intervalMillis() - bursts.durationMillis();
     }
 }

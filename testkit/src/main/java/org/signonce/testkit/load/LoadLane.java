@@ -45,7 +45,7 @@ final class LoadLane {
         this.environment = environment;
         this.traffic = context.getWorkload().traffic();
         this.recorder = new LatencyRecorder(environment, startTimeMs, traffic.sumDurationSeconds());
-        this.tickInterval = Duration.ofNanos(traffic.terminalFlushIntervalUs() * 1_000L);
+        this.tickInterval = Duration.ofNanos(traffic.terminalFlushIntervalMicros() * 1_000L);
         var random = new SplittableRandom(
                 new SplittableRandom(context.getWorkload().seed()).nextLong() ^ assignment.laneId());
         this.shoppers = new ShopperModel(
@@ -100,7 +100,7 @@ final class LoadLane {
         if (scheduledNanos >= 0) {
             maxLagNanos = Math.max(maxLagNanos, lagNanos);
         }
-        long timeoutMs = traffic.tapTimeoutMs() - lagNanos / 1_000_000;
+        long timeoutMs = traffic.tapTimeoutMillis() - lagNanos / 1_000_000;
         if (timeoutMs < 1) {
             unsentCount++;
             recorder.getStatistics(scheduledNanos).recordAttempt();

@@ -62,7 +62,7 @@ final class TapDriver implements TerminalObserver {
         this.lane = lane;
         this.duplicateSender = new GatewayClient(environment);
         this.credentials = new GatewayCredential[merchants.getCount() * GATES_PER_MERCHANT];
-        TerminalConfig config = TerminalConfig.DEFAULT.withFlushIntervalMicros(traffic.terminalFlushIntervalUs());
+        TerminalConfig config = TerminalConfig.DEFAULT.withFlushIntervalMicros(traffic.terminalFlushIntervalMicros());
         this.terminals = TerminalHost.open(environment, directory, config, (_, _) -> null, this);
     }
 
@@ -108,7 +108,7 @@ final class TapDriver implements TerminalObserver {
         int groupIndex = directory.getGatewayGroupIndex(payment.spend().partitionKey());
         List<Endpoint> gateways = directory.gatewayGroups().get(groupIndex).members();
         var request = PaymentRequest.ofTerminal(
-                tap.getCredential(), payment, tap.getInvoice().amount(), traffic.tapTimeoutMs());
+                tap.getCredential(), payment, tap.getInvoice().amount(), traffic.tapTimeoutMillis());
         duplicateSender.submitPayments(
                 gateways.get(environment.getRandom().nextInt(gateways.size())),
                 List.of(request),
@@ -153,13 +153,13 @@ final class TapDriver implements TerminalObserver {
             return;
         }
         openAttemptCount++;
-        Duration delay = Duration.ofMillis(traffic.retries().delayMs());
+        Duration delay = Duration.ofMillis(traffic.retries().delayMillis());
         long scheduledNanos = lane.recorder().getElapsedNanos() + delay.toNanos();
         environment.schedule(delay, () -> {
             openAttemptCount--;
             if (lane.wallets().canPay(retry.walletRank(), retry.amount())) {
                 counters.increment("retries");
-                startPurchase(retry, scheduledNanos, Duration.ofMillis(traffic.tapTimeoutMs()));
+                startPurchase(retry, scheduledNanos, Duration.ofMillis(traffic.tapTimeoutMillis()));
             }
         });
     }
@@ -187,7 +187,7 @@ final class TapDriver implements TerminalObserver {
                 TRANSFER_RETRY_DELAY,
                 () -> terminals.submitTransfer(
                         payment,
-                        Duration.ofMillis(traffic.tapTimeoutMs()),
+                        Duration.ofMillis(traffic.tapTimeoutMillis()),
                         nextOutcome -> continueTransfer(payment, nextOutcome, attemptCount + 1)));
     }
 

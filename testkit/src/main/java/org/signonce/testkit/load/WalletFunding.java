@@ -63,7 +63,7 @@ final class WalletFunding {
     }
 
     private FundedLocks fundWallets(int walletCount, IntUnaryOperator walletIndexes) throws InterruptedException {
-        long fallbackTimeMs = context.getLedger().fetchTimeMillis() + traffic.lockLifetimeMs();
+        long fallbackTimeMs = context.getLedger().fetchTimeMillis() + traffic.lockLifetimeMillis();
         int locksPerWallet = traffic.inputsPerSpend().max();
         return context.getFunder().fundLocks(Math.multiplyExact(walletCount, locksPerWallet), lockIndex -> {
             int walletIndex = walletIndexes.applyAsInt(lockIndex / locksPerWallet);

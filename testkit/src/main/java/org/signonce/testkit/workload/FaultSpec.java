@@ -17,15 +17,15 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
      * @param role the role from which a node is drawn; null means the guarantors, or the ledger for a stall
      * @param node the name of the node, instead of a drawn one
      * @param wholeGroup whether the fault hits every node of the operator, ledger partition or gateway group
-     * @param amountMs the size of a clock step, or the delay of each sync of a slow disk
+     * @param amountMillis the size of a clock step, or the delay of each sync of a slow disk
      */
     public record Action(
             FaultType type,
             @Nullable Role role,
             @Nullable String node,
             boolean wholeGroup,
-            long durationMs,
-            long amountMs) {
+            long durationMillis,
+            long amountMillis) {
         public Action {
             if (type == null) {
                 throw new IllegalArgumentException("type is required");
@@ -34,10 +34,10 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
                 throw new IllegalArgumentException(
                         "role and node are mutually exclusive, got " + role + " and " + node);
             }
-            requireRange("duration_ms", durationMs, 0, MAX_MILLIS);
-            requireRange("amount_ms", amountMs, type == FaultType.CLOCK_STEP ? -MAX_MILLIS : 0, MAX_MILLIS);
-            if (amountMs == 0 && (type == FaultType.CLOCK_STEP || type == FaultType.SLOW_DISK)) {
-                throw new IllegalArgumentException("amount_ms is required for type " + type);
+            requireRange("duration_millis", durationMillis, 0, MAX_MILLIS);
+            requireRange("amount_millis", amountMillis, type == FaultType.CLOCK_STEP ? -MAX_MILLIS : 0, MAX_MILLIS);
+            if (amountMillis == 0 && (type == FaultType.CLOCK_STEP || type == FaultType.SLOW_DISK)) {
+                throw new IllegalArgumentException("amount_millis is required for type " + type);
             }
             if (wholeGroup && (type.isDataLoss() || type.isReconfiguration())) {
                 throw new IllegalArgumentException("whole_group is not supported for type " + type);
@@ -63,9 +63,9 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
     }
 
     /** Faults that are drawn from {@code choices} without replacement, starting over when all have been used. */
-    public record Sequence(long meanIntervalMs, List<Action> choices) {
+    public record Sequence(long meanIntervalMillis, List<Action> choices) {
         public Sequence {
-            requireRange("mean_interval_ms", meanIntervalMs, 10, MAX_MILLIS);
+            requireRange("mean_interval_millis", meanIntervalMillis, 10, MAX_MILLIS);
             if (choices == null || choices.isEmpty()) {
                 throw new IllegalArgumentException("choices must not be empty");
             }
@@ -76,6 +76,10 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
     public FaultSpec {
         timed = timed == null ? List.of() : List.copyOf(timed);
         random = random == null ? List.of() : List.copyOf(random);
+    }
+
+    public boolean needsWrappedNodes() {
+        return listActions().stream().anyMatch(action -> action.type().needsWrappedNode());
     }
 
     public List<Action> listActions() {

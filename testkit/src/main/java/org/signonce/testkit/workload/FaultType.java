@@ -30,6 +30,11 @@ public enum FaultType {
         return this == EMPTY_DISK || this == OLD_DISK;
     }
 
+    /** Returns whether the fault is applied inside the node's process, which a production node does not allow. */
+    public boolean needsWrappedNode() {
+        return this == POWER_LOSS || this == PARTITION || this == FULL_DISK || this == SLOW_DISK || this == CLOCK_STEP;
+    }
+
     @JsonValue
     @Override
     public String toString() {

@@ -15,8 +15,8 @@ public record TrafficSpec(
         Range amount,
         Range inputsPerSpend,
         long lockAmount,
-        long lockLifetimeMs,
-        int tapTimeoutMs,
+        long lockLifetimeMillis,
+        int tapTimeoutMillis,
         double topUpRatio,
         double walletToWalletRatio,
         double duplicateRatio,
@@ -24,7 +24,7 @@ public record TrafficSpec(
         Retries retries,
         double statusQueryRatio,
         int loadThreads,
-        int terminalFlushIntervalUs) {
+        int terminalFlushIntervalMicros) {
     private static final int MAX_DURATION_SECONDS = 86_400;
     private static final int MAX_INPUTS = 8;
 
@@ -37,8 +37,8 @@ public record TrafficSpec(
             /* amount= */ new Range(100, 900),
             /* inputsPerSpend= */ new Range(1, 1),
             /* lockAmount= */ 2_000_000_000L,
-            /* lockLifetimeMs= */ 30 * 86_400_000L,
-            /* tapTimeoutMs= */ 2_000,
+            /* lockLifetimeMillis= */ 30 * 86_400_000L,
+            /* tapTimeoutMillis= */ 2_000,
             /* topUpRatio= */ 0,
             /* walletToWalletRatio= */ 0,
             /* duplicateRatio= */ 0,
@@ -46,7 +46,7 @@ public record TrafficSpec(
             new Retries(0, 0.5, 2, 500),
             /* statusQueryRatio= */ 0,
             /* loadThreads= */ 0,
-            /* terminalFlushIntervalUs= */ 2_000);
+            /* terminalFlushIntervalMicros= */ 2_000);
 
     /** An interval with a constant mean rate, summed over all workers. */
     public record Phase(double ratePerSecond, int durationSeconds) {
@@ -57,10 +57,10 @@ public record TrafficSpec(
     }
 
     /** Periodic surges whose extra taps go to {@code merchantCount} merchants. They preserve the mean rate. */
-    public record Bursts(int intervalMs, int durationMs, double rateMultiplier, int merchantCount) {
+    public record Bursts(int intervalMillis, int durationMillis, double rateMultiplier, int merchantCount) {
         public Bursts {
-            requireRange("interval_ms", intervalMs, 1, Integer.MAX_VALUE);
-            requireRange("duration_ms", durationMs, 0, intervalMs);
+            requireRange("interval_millis", intervalMillis, 1, Integer.MAX_VALUE);
+            requireRange("duration_millis", durationMillis, 0, intervalMillis);
             requireRange("rate_multiplier", rateMultiplier, 1, 1_000);
             requireRange("merchant_count", merchantCount, 1, Integer.MAX_VALUE);
         }
@@ -89,12 +89,12 @@ public record TrafficSpec(
     }
 
     /** What a shopper does after a failed tap: with probability {@code ratio}, tap again with a new spend. */
-    public record Retries(double ratio, double otherGateRatio, int maxCount, int delayMs) {
+    public record Retries(double ratio, double otherGateRatio, int maxCount, int delayMillis) {
         public Retries {
             requireRatio("ratio", ratio);
             requireRatio("other_gate_ratio", otherGateRatio);
             requireRange("max_count", maxCount, 0, 100);
-            requireRange("delay_ms", delayMs, 0, 60_000);
+            requireRange("delay_millis", delayMillis, 0, 60_000);
         }
     }
 
@@ -106,15 +106,15 @@ public record TrafficSpec(
         requireRange("amount.min", amount.min(), inputsPerSpend.max(), Integer.MAX_VALUE);
         long maxLockAmount = Long.MAX_VALUE / 4 / wallets.count() / inputsPerSpend.max();
         requireRange("lock_amount", lockAmount, amount.max(), maxLockAmount);
-        requireRange("lock_lifetime_ms", lockLifetimeMs, 1, Long.MAX_VALUE / 4);
-        requireRange("tap_timeout_ms", tapTimeoutMs, 1, 60_000);
+        requireRange("lock_lifetime_millis", lockLifetimeMillis, 1, Long.MAX_VALUE / 4);
+        requireRange("tap_timeout_millis", tapTimeoutMillis, 1, 60_000);
         requireRatio("top_up_ratio", topUpRatio);
         requireRatio("wallet_to_wallet_ratio", walletToWalletRatio);
         requireRatio("duplicate_ratio", duplicateRatio);
         requireRatio("abort_ratio", abortRatio);
         requireRatio("status_query_ratio", statusQueryRatio);
         requireRange("load_threads", loadThreads, 0, 256);
-        requireRange("terminal_flush_interval_us", terminalFlushIntervalUs, 100, 100_000);
+        requireRange("terminal_flush_interval_micros", terminalFlushIntervalMicros, 100, 100_000);
     }
 
     /** Returns the length of the measured interval. */

@@ -14,7 +14,7 @@ class ArrivalProcessTest {
             WorkloadFile.parse("test", """
             {"traffic": {
                 "phases": [{"rate_per_second": 40000, "duration_seconds": 4}, {"rate_per_second": 80000, "duration_seconds": 4}],
-                "bursts": {"interval_ms": 4000, "duration_ms": 1000, "rate_multiplier": 5}}}""", WorkloadFile.Overrides.NONE).traffic();
+                "bursts": {"interval_millis": 4000, "duration_millis": 1000, "rate_multiplier": 5}}}""", WorkloadFile.Overrides.NONE).traffic();
 
     @Test
     void burstsPreserveTheMeanRateOfEachPhase() {

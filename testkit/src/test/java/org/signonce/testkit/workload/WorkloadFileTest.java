@@ -59,8 +59,8 @@ class WorkloadFileTest {
             {"traffic": {"inputs_per_spend": {"max": 9}}}               | inputs_per_spend.max
             {"topology": {"threshold": 2}}                              | threshold must be in [3, 5]
             {"faults": {"timed": [{"fault": {"type": "explode"}}]}}     | explode
-            {"faults": {"timed": [{"fault": {"type": "clock_step"}}]}}  | amount_ms is required
-            {"faults": {"random": [{"mean_interval_ms": 100}]}}         | choices must not be empty
+            {"faults": {"timed": [{"fault": {"type": "clock_step"}}]}}  | amount_millis is required
+            {"faults": {"random": [{"mean_interval_millis": 100}]}}         | choices must not be empty
             {"seed": 1                                                  | test:1
             """)
     void namesTheInvalidKey(String text, String expectedMessage) {

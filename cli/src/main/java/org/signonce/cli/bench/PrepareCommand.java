@@ -1,0 +1,56 @@
+package org.signonce.cli.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.signonce.cli.ExitCode;
+import org.signonce.cli.Output;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.HostList;
+import org.signonce.cluster.NodeLayout;
+import org.signonce.testkit.bench.MultiHostDeployment;
+import org.signonce.testkit.workload.Workload;
+import org.signonce.testkit.workload.WorkloadFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "prepare", description = "Generate a workload's network for a host list; see docs/multi-host.md.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class PrepareCommand implements Callable<Integer> {
+    @Mixin
+    private final Output output = new Output();
+
+    @Option(names = "--workload", required = true, paramLabel = "FILE", description = "The workload file.")
+    private Path workloadFile;
+
+    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "One host on each line.")
+    private Path hostsFile;
+
+    @Option(names = "--worker-count", paramLabel = "N", description = "The last N hosts generate load. Default: 1.")
+    private int workerCount = 1;
+
+    @Option(names = "--first-port", paramLabel = "PORT", description = "On each host. Default: ${DEFAULT-VALUE}.")
+    private int firstPort = NodeLayout.DEFAULT_FIRST_PORT;
+
+    @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "The directory to create.")
+    private Path directory;
+
+    @Override
+    public Integer call() throws IOException {
+        Workload workload = WorkloadFile.read(workloadFile, WorkloadFile.Overrides.NONE);
+        Deployment deployment =
+                MultiHostDeployment.generate(directory, workload, HostList.read(hostsFile), workerCount, firstPort);
+        Files.copy(workloadFile, directory.resolve("workload.json"));
+        output.printResult(
+                Map.of(
+                        "directory",
+                        deployment.directory(),
+                        "nodes",
+                        deployment.nodes().size()),
+                "Generated %d nodes in %s".formatted(deployment.nodes().size(), deployment.directory()));
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,63 @@
+package org.signonce.testkit.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeLayout;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.cluster.deploy.DeploymentGenerator;
+import org.signonce.cluster.local.JvmOptions;
+import org.signonce.cluster.local.LaunchOptions;
+import org.signonce.testkit.adversary.DishonestGuarantorMain;
+import org.signonce.testkit.workload.Workload;
+
+/**
+ * Generates the network of a workload for other machines, with the files that {@code scripts/multi-host/host.sh} reads:
+ * {@code nodes.txt} (host, name and role of each node), {@code workers.txt} and each node's {@code java.args}.
+ */
+public final class MultiHostDeployment {
+    private MultiHostDeployment() {}
+
+    /** The last {@code workerCount} of {@code hosts} generate load; the others share the nodes round robin. */
+    public static Deployment generate(
+            Path directory, Workload workload, List<String> hosts, int workerCount, int firstPort) throws IOException {
+        if (workerCount < 1 || workerCount >= hosts.size()) {
+            throw new IllegalArgumentException("the worker count must be in [1, %d] for %d hosts, got %d"
+                    .formatted(hosts.size() - 1, hosts.size(), workerCount));
+        }
+        int serverCount = hosts.size() - workerCount;
+        List<NodeSpec> nodes = NodeLayout.assignHosts(workload.topology(), hosts.subList(0, serverCount), firstPort);
+        var deployment = new Deployment(directory, workload.topology(), nodes);
+        new DeploymentGenerator(deployment, /* exposesMetrics= */ false).generateFiles();
+        for (NodeSpec node : nodes) {
+            Files.write(
+                    deployment.getNodeDirectory(node).resolve("java.args"),
+                    createJavaArguments(workload, deployment, node));
+        }
+        Files.write(
+                directory.resolve("nodes.txt"),
+                nodes.stream()
+                        .map(node -> node.host() + " " + node.name() + " " + node.role())
+                        .toList());
+        Files.write(directory.resolve("workers.txt"), hosts.subList(serverCount, hosts.size()));
+        return deployment;
+    }
+
+    private static List<String> createJavaArguments(Workload workload, Deployment deployment, NodeSpec node) {
+        LaunchOptions options = workload.operators().stream()
+                .filter(spec -> node.role() == Role.GUARANTOR && spec.operator() == node.group())
+                .map(spec -> DishonestGuarantorMain.createLaunchOptions(spec, workload.topology()))
+                .findFirst()
+                .orElse(LaunchOptions.DEFAULT);
+        List<String> arguments = new ArrayList<>(JvmOptions.REQUIRED);
+        arguments.addAll(options.jvmOptions());
+        arguments.add(options.mainClass());
+        arguments.add(deployment.getConfigFile(node).getFileName().toString());
+        arguments.addAll(options.arguments());
+        return arguments;
+    }
+}

@@ -1,0 +1,175 @@
+package org.signonce.testkit.fault;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.signonce.cluster.NodeLayout;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.cluster.Topology;
+import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.fault.process.FaultController;
+import org.signonce.testkit.fault.process.FaultyNodeMain;
+import org.signonce.testkit.fault.process.LinkConditions;
+import org.signonce.testkit.report.FaultEvent;
+import org.signonce.testkit.workload.FaultSpec;
+import org.signonce.testkit.workload.FaultSpec.Action;
+
+/** Runs a workload's timed and random faults during the measured interval. */
+public final class FaultSchedule implements AutoCloseable {
+    private static final long TARGET_POLL_INTERVAL_MS = 100;
+
+    private final RunContext context;
+    private final FaultSpec faults;
+    private final FaultTargets targets;
+    private final FaultController controller;
+    private final NodeFaults nodeFaults;
+    private final ShardChanges shardChanges;
+    private final Consumer<FaultEvent> onHealed;
+    private final Queue<RunContext.RunningTask> startedFaults = new ConcurrentLinkedQueue<>();
+    private final Queue<FaultEvent> events = new ConcurrentLinkedQueue<>();
+    private final int durationSeconds;
+    private long originNanos;
+
+    public FaultSchedule(RunContext context, Set<Integer> unreliableOperators, Consumer<FaultEvent> onHealed) {
+        this.context = context;
+        this.faults = context.getWorkload().faults();
+        this.targets = new FaultTargets(context.getCluster().getDeployment(), unreliableOperators);
+        this.controller = new FaultController(context.getCluster().getDeployment());
+        this.nodeFaults = new NodeFaults(context.getCluster(), controller);
+        this.shardChanges = new ShardChanges(context.getCluster().getDeployment());
+        this.onHealed = onHealed;
+        this.durationSeconds = context.getWorkload().traffic().sumDurationSeconds();
+        for (Action action : faults.listActions()) {
+            if (action.node() != null) {
+                context.getCluster().getDeployment().getNode(action.node());
+            }
+        }
+    }
+
+    /** Makes the nodes of a private cluster run in the fault wrapper, if the link conditions or a fault need it. */
+    public void configureCluster() {
+        Topology topology = context.getWorkload().topology();
+        var link = new LinkConditions(Duration.ofMillis(topology.linkDelayMillis()), topology.linkLossRatio());
+        if (faults.needsWrappedNodes() || !link.equals(LinkConditions.PERFECT)) {
+            for (NodeSpec node : context.getCluster().getDeployment().nodes()) {
+                context.getCluster().setLaunchOptions(node, FaultyNodeMain.createLaunchOptions(link, Duration.ZERO));
+            }
+        }
+    }
+
+    /** Starts the faults from now on, and returns once all are healed. */
+    public void runFaults() throws InterruptedException {
+        originNanos = System.nanoTime();
+        var seeds = new SplittableRandom(context.getWorkload().seed());
+        List<RunContext.Task> tasks = new ArrayList<>();
+        for (FaultSpec.Timed timed : faults.timed()) {
+            SplittableRandom random = seeds.split();
+            tasks.add(() -> startFaultAt(timed.atSeconds(), timed.fault(), random));
+        }
+        for (FaultSpec.Sequence sequence : faults.random()) {
+            SplittableRandom random = seeds.split();
+            tasks.add(() -> runSequence(sequence, random));
+        }
+        context.runTasks(tasks);
+        for (RunContext.RunningTask fault : startedFaults) {
+            fault.await();
+        }
+    }
+
+    /** Returns the faults that happened. */
+    public List<FaultEvent> listEvents() {
+        return List.copyOf(events);
+    }
+
+    @Override
+    public void close() {
+        controller.close();
+    }
+
+    private void runSequence(FaultSpec.Sequence sequence, SplittableRandom random) throws InterruptedException {
+        List<Action> remainingChoices = new ArrayList<>();
+        double atSeconds = 0;
+        while (atSeconds < durationSeconds) {
+            if (remainingChoices.isEmpty()) {
+                remainingChoices.addAll(sequence.choices());
+                Collections.shuffle(remainingChoices, random);
+            }
+            atSeconds += sequence.meanIntervalMillis() * random.nextDouble(0.5, 1.5) / 1_000;
+            startFaultAt(atSeconds, remainingChoices.removeLast(), random.split());
+            atSeconds = Math.max(atSeconds, getElapsedSeconds());
+        }
+    }
+
+    /** Waits for {@code atSeconds} and then for an admissible target; gives up when the measured interval ends. */
+    private void startFaultAt(double atSeconds, Action action, SplittableRandom random) throws InterruptedException {
+        if (atSeconds >= durationSeconds) {
+            return;
+        }
+        Thread.sleep(Math.max(0, (long) ((atSeconds - getElapsedSeconds()) * 1_000)));
+        while (getElapsedSeconds() < durationSeconds) {
+            Optional<RunContext.Task> fault = action.type().isReconfiguration()
+                    ? acquireOperator(action, random)
+                    : targets.acquireNodes(action, random).map(nodes -> () -> runNodeFault(action, nodes));
+            if (fault.isPresent()) {
+                startedFaults.add(context.startTask(fault.get()));
+                return;
+            }
+            Thread.sleep(TARGET_POLL_INTERVAL_MS);
+        }
+    }
+
+    private Optional<RunContext.Task> acquireOperator(Action action, SplittableRandom random) {
+        return targets.acquireOperator(action, random).map(operator -> () -> changeShard(action, operator, random));
+    }
+
+    /** A concurrent fault may make the controller refuse or abandon the change, which is counted but is no error. */
+    private void changeShard(Action action, int operator, SplittableRandom random) throws InterruptedException {
+        String organization = NodeLayout.getOrganization(Role.GUARANTOR, operator);
+        double startSeconds = getElapsedSeconds();
+        try {
+            long pauseMillis =
+                    shardChanges.changeShard(action.type(), operator, random).pauseMillis();
+            context.getCounters().add("max_seal_pause_ms", pauseMillis);
+            recordEvent(action, List.of(organization), startSeconds);
+        } catch (CallFailedException e) {
+            context.getCounters().increment("failed_reconfigurations");
+            context.getProgress().accept("%s of %s failed: %s".formatted(action.type(), organization, e.getMessage()));
+        } finally {
+            targets.releaseOperator(operator);
+        }
+    }
+
+    private void runNodeFault(Action action, List<NodeSpec> nodes) throws IOException, InterruptedException {
+        double startSeconds = getElapsedSeconds();
+        nodeFaults.runFault(action, nodes);
+        if (nodes.getFirst().role() == Role.GUARANTOR && action.node() == null) {
+            shardChanges.waitUntilRepaired(nodes.getFirst().group());
+        }
+        targets.releaseNodes(nodes);
+        recordEvent(action, nodes.stream().map(NodeSpec::name).toList(), startSeconds);
+    }
+
+    private void recordEvent(Action action, List<String> names, double startSeconds) {
+        var event = new FaultEvent(action.type(), names, startSeconds, getElapsedSeconds());
+        context.getProgress()
+                .accept("%6.1f s to %.1f s: %s of %s"
+                        .formatted(startSeconds, event.endSeconds(), action.type(), String.join(", ", names)));
+        context.getCounters().increment("fault." + action.type());
+        events.add(event);
+        onHealed.accept(event);
+    }
+
+    private double getElapsedSeconds() {
+        return Math.round((System.nanoTime() - originNanos) / 1e6) / 1e3;
+    }
+}
