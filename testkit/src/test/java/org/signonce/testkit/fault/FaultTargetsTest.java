@@ -23,7 +23,9 @@ class FaultTargetsTest {
     void leavesThresholdHealthyOperatorsInEveryCommittee() {
         FaultTargets targets = createTargets(Topology.builder().operators(10).build(), Set.of(0));
 
-        List<Integer> operators = acquireAllNodes(targets, Role.GUARANTOR).stream().map(NodeSpec::group).toList();
+        List<Integer> operators = acquireAllNodes(targets, Role.GUARANTOR).stream()
+                .map(NodeSpec::group)
+                .toList();
 
         assertThat(operators).doesNotHaveDuplicates().doesNotContain(0);
         assertThat(operators).filteredOn(operator -> operator < 5).hasSize(1);
@@ -55,7 +57,8 @@ class FaultTargetsTest {
     private List<NodeSpec> acquireAllNodes(FaultTargets targets, Role role) {
         List<NodeSpec> nodes = new ArrayList<>();
         for (int attempt = 0; attempt < 100; attempt++) {
-            targets.acquireNodes(new Action(FaultType.KILL, role, null, false, 0, 0), random).ifPresent(nodes::addAll);
+            targets.acquireNodes(new Action(FaultType.KILL, role, null, false, 0, 0), random)
+                    .ifPresent(nodes::addAll);
         }
         return nodes;
     }

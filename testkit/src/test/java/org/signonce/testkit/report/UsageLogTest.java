@@ -23,7 +23,11 @@ class UsageLogTest {
 
         ResourceUsage usage = UsageLog.readInterval(file, 1_500, 3_250);
 
-        assertThat(usage).isEqualTo(new ResourceUsage(
-                Map.of("ledger", 100L + 50 + 100), Map.of("ledger", 10L + 5 + 10), Map.of("ledger", 50L + 100 + 50), Map.of("ledger", 4L)));
+        assertThat(usage)
+                .isEqualTo(new ResourceUsage(
+                        Map.of("ledger", 100L + 50 + 100),
+                        Map.of("ledger", 10L + 5 + 10),
+                        Map.of("ledger", 50L + 100 + 50),
+                        Map.of("ledger", 4L)));
     }
 }

@@ -18,7 +18,7 @@ import org.signonce.testkit.workload.WorkloadFile.Overrides;
 class WorkloadFileTest {
     @Test
     void parsesEveryShippedWorkload() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("..", "workloads"))) {
+        try (Stream<Path> files = Files.walk(Path.of("..", "workloads"))) {
             List<Workload> workloads = files.filter(Files::isRegularFile)
                     .map(file -> WorkloadFile.read(file, Overrides.NONE))
                     .toList();
