@@ -40,4 +40,18 @@
       <version>3.27.7</version>
     </dependency>
   </dependencies>
+  <profiles>
+    <!-- Coverage-guided fuzzing; see simulator/run. -->
+    <profile>
+      <id>fuzz</id>
+      <dependencies>
+        <dependency>
+          <groupId>com.code-intelligence</groupId>
+          <artifactId>jazzer</artifactId>
+          <version>0.30.0</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

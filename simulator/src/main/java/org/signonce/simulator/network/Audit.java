@@ -50,7 +50,7 @@ record Audit(
                 awaitMatch(
                         Duration.ofSeconds(30),
                         () -> blockingLedger.getSpendStatus(spend).certificate() == null
-                                ? "P3: the ledger does not hold the accepted spend " + spend.id()
+                                ? "P3: the ledger does not hold the accepted spend %s (%s)".formatted(spend.id(), sale)
                                 : null);
                 SpendStatus status = blockingLedger.getSpendStatus(spend);
                 boolean isClaim = checkAcceptedSale(sale, status);

@@ -55,7 +55,7 @@ final class Cheater {
         this.checkouts = checkouts;
         this.key = SigningKey.generate(testbed.random);
         this.environment = testbed.simulation.addClientMachine("cheater").boot();
-        this.ledger = new LedgerClient(environment, testbed.directory);
+        this.ledger = new LedgerClient(environment, testbed.directory, Duration.ofHours(1));
         this.guarantors = new GuarantorClient(environment, testbed.directory);
     }
 

@@ -39,11 +39,17 @@ final class Checkout implements TerminalObserver {
     static final class Sale {
         final Spend spend;
         State state = State.SUBMITTED;
+        long decisionMillis;
         long requestedRefund;
         long acknowledgedRefund;
 
         private Sale(Spend spend) {
             this.spend = spend;
+        }
+
+        @Override
+        public String toString() {
+            return "%s at time_ms=%d".formatted(state, decisionMillis);
         }
     }
 
@@ -142,6 +148,7 @@ final class Checkout implements TerminalObserver {
                 votes.countVoters(sale.spend) >= testbed.scenario.threshold(),
                 () -> "P4: spend %s was accepted without a quorum".formatted(sale.spend.id()));
         sale.state = State.ACCEPTED;
+        sale.decisionMillis = testbed.simulation.getNowNanos() / 1_000_000;
     }
 
     /** Asks to refund part of a random accepted sale. A repetition uses the same refund ID and amount. */

@@ -45,7 +45,13 @@ final class FaultInjector {
         }
         testbed.repeatDuringTraffic(testbed.scenario.faultGapMillis(), () -> {
             FaultKind kind = testbed.drawElement(testbed.scenario.faults());
-            if (injectFault(kind, drawHost())) {
+            Host host = drawHost();
+            if (injectFault(kind, host)) {
+                testbed.faultLog.add("%d:%s:%s"
+                        .formatted(
+                                testbed.simulation.getNowNanos() / 1_000_000,
+                                kind,
+                                host.machine.getEndpoint().host()));
                 testbed.counters.increment("fault", kind);
             }
         });

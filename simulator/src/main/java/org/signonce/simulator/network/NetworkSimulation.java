@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.runtime.simulated.Message;
 
 /**
  * One run of a whole network: wallets, terminals, gateways, guarantors, ledger and watchtowers, with a cheating owner,
@@ -48,22 +47,20 @@ public final class NetworkSimulation {
 
     /** Runs one seed and returns its counters, or throws an error that names the violation and the seed. */
     public static Map<String, Long> runSeed(long seed) {
-        return runSeed(seed, _ -> {});
+        return runModified(seed, _ -> {});
     }
 
-    /** Like {@link #runSeed(long)}, and shows every message to {@code observer}. */
-    public static Map<String, Long> runSeed(long seed, Consumer<Message> observer) {
-        return runModified(seed, testbed -> testbed.simulation.getNetwork().addObserver(observer));
-    }
-
-    /** Applies {@code modification} before the run starts. */
-    static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
+    /** Like {@link #runSeed}, but first lets {@code modification} add observers or defects. */
+    public static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
         NetworkSimulation run = new NetworkSimulation(seed);
         modification.accept(run.testbed);
         try {
             run.runPhases();
         } catch (AssertionError failure) {
-            throw new AssertionError(failure.getMessage() + "\n    in " + run.testbed.scenario, failure);
+            throw new AssertionError(
+                    "%s%n    in %s%n    after the faults (time_ms:kind:host) %s"
+                            .formatted(failure.getMessage(), run.testbed.scenario, run.testbed.faultLog),
+                    failure);
         }
         return run.testbed.counters.toMap();
     }

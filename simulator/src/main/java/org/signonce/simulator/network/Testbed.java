@@ -39,6 +39,7 @@ public final class Testbed {
     public final NetworkDirectory directory;
     public final List<Host> hosts = new ArrayList<>();
     public final Counters counters = new Counters();
+    final List<String> faultLog = new ArrayList<>();
 
     public Testbed(long seed, Function<RandomGenerator, Scenario> scenarioSource) {
         networkId = new NetworkId(Hash.createRandom(new SplittableRandom(seed)));

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Evidence;
@@ -14,6 +15,8 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
+import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.Message;
@@ -62,7 +65,7 @@ final class VoteMonitor {
                 .findOperator(message.source().organization())
                 .orElseThrow()
                 .key();
-        message.findResponse(GuarantorMethods.VOTE).ifPresent(response -> {
+        decodeResponse(message, operator).ifPresent(response -> {
             List<Payment> payments =
                     message.decodeRequest(GuarantorMethods.VOTE).payments();
             Set<Integer> refusedIndexes = new HashSet<>(
@@ -74,6 +77,15 @@ final class VoteMonitor {
                 }
             }
         });
+    }
+
+    private Optional<VoteResponse> decodeResponse(Message message, PublicKey operator) {
+        try {
+            return message.findResponse(GuarantorMethods.VOTE);
+        } catch (DecodeException exception) {
+            testbed.require(testbed.isDishonest(operator), () -> "an honest operator sent " + exception);
+            return Optional.empty();
+        }
     }
 
     private void recordVote(PublicKey operator, Spend spend, boolean isForGateway) {
