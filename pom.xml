@@ -22,6 +22,7 @@
     <module>testkit</module>
     <module>simulator</module>
     <module>cli</module>
+    <module>distribution</module>
     <module>system-tests</module>
   </modules>
 

@@ -10,6 +10,7 @@ import org.signonce.cli.cluster.ProcessCommands;
 import org.signonce.cli.cluster.ShardCommand;
 import org.signonce.cli.demo.DemoCommand;
 import org.signonce.cli.evidence.EvidenceCommand;
+import org.signonce.cli.merchant.MerchantCommand;
 import org.signonce.cli.wallet.WalletCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             WalletCommand.class,
+            MerchantCommand.class,
             EvidenceCommand.class,
             ClusterCommand.class,
             BenchCommand.class,

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.signonce.cli.CommandException;
 import org.signonce.cli.ExitCode;
-import org.signonce.cli.wallet.SampleMerchant;
+import org.signonce.cli.merchant.SampleMerchant;
 import org.signonce.client.Invoice;
 import org.signonce.client.Ledger;
 import org.signonce.client.Terminal;

@@ -8,6 +8,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.CommandException;
 import org.signonce.cli.ExitCode;
+import org.signonce.cli.merchant.SampleMerchant;
 import org.signonce.client.Invoice;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import org.signonce.cli.CommandException;
 import org.signonce.cli.ExitCode;
+import org.signonce.cli.NetworkOptions;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Transfer;
 import org.signonce.protocol.crypto.Hash;

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.signonce.cli.CommandException;
 import org.signonce.cli.ExitCode;
+import org.signonce.cli.NetworkOptions;
 import org.signonce.cli.Output;
 import org.signonce.cli.TextTable;
 import org.signonce.client.Wallet;

@@ -87,6 +87,9 @@ final class LedgerReader {
                                     spends.get(index),
                                     decision,
                                     statuses.get(index).isConfirmed());
+                        } else if (state.isConsumed(spends.get(index))) {
+                            // The locks were read before this answer, so another spend or a reclaim took the coins.
+                            state.removeSpend(spends.get(index));
                         }
                     }
                 });

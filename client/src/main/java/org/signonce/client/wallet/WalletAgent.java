@@ -194,9 +194,9 @@ public final class WalletAgent {
                 .filter(held -> schedule.isDueForRenewal(held.lock, timeMillis))
                 .toList());
         Balance balance = getBalance();
-        boolean toppingUp = balance.account() > 0 && balance.spendable() + balance.pending() < config.topUpThreshold();
-        CompletableFuture<?> topUp =
-                toppingUp ? funder.fundLock(terms, balance.account()) : CompletableFuture.completedFuture(null);
+        CompletableFuture<?> topUp = needsTopUp(balance)
+                ? funder.fundLock(terms, balance.account())
+                : CompletableFuture.completedFuture(null);
         return CompletableFuture.allOf(Futures.collect(sends), reclaims, topUp);
     }
 
@@ -231,19 +231,31 @@ public final class WalletAgent {
         });
     }
 
-    /** Contacts the ledger about once per batch while anything is in progress, and rarely otherwise. */
+    /** Contacts the ledger about once per batch while funds are moving, and rarely otherwise. */
     private void scheduleMaintenance(boolean retrying) {
         long intervalMillis = schedule.parameters().batchIntervalMillis();
         long delayMillis = environment.getRandom().nextLong(intervalMillis / 2, intervalMillis + 1);
         environment.schedule(Duration.ofMillis(Math.max(1, delayMillis)), () -> {
-            boolean inProgress = !state.openSpends.isEmpty() || getBalance().pending() > 0;
-            long idleMillis = environment.getMonotonicMillis() - lastMaintenanceMillis;
-            if (retrying || inProgress || idleMillis >= schedule.getIdleIntervalMillis()) {
+            if (retrying || isMaintenanceDue()) {
                 runMaintenance();
             } else {
                 scheduleMaintenance(false);
             }
         });
+    }
+
+    private boolean isMaintenanceDue() {
+        Balance balance = getBalance();
+        long idleMillis = environment.getMonotonicMillis() - lastMaintenanceMillis;
+        return balance.pending() > 0
+                || needsTopUp(balance)
+                || !state.listTransfers().isEmpty()
+                || (!state.openSpends.isEmpty() && idleMillis >= schedule.getRecoveryDelayMillis())
+                || idleMillis >= schedule.getIdleIntervalMillis();
+    }
+
+    private boolean needsTopUp(Balance balance) {
+        return balance.account() > 0 && balance.spendable() + balance.pending() < config.topUpThreshold();
     }
 
     /** Runs tasks that read the ledger one after another, so that an older answer never overwrites a newer one. */

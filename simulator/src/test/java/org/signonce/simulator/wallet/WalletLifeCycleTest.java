@@ -88,7 +88,7 @@ class WalletLifeCycleTest {
                 .extracting(Input::offset)
                 .containsExactly(450L);
         submissionLoss.cancel();
-        shop.runBatches(20);
+        shop.runBatches(30);
         assertThat(restored.wallet.getBalance())
                 .extracting("spendable", "account", "awaitingReclaim")
                 .containsExactly(540L, 50L, 0L);
@@ -142,6 +142,22 @@ class WalletLifeCycleTest {
                 .extracting(Balance.LockSummary::committeeId)
                 .containsOnly(1);
         assertThat(honest.payAccepted(1_000).spend().committeeId()).isEqualTo(1);
+    }
+
+    @Test
+    void forgetsAPendingTransferWhoseCoinsAnotherDeviceHasSpent() {
+        Shop shop = new Shop(1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device copy = shop.restoreWallet(device.key, Shop.MANUAL);
+        shop.await(copy.wallet.refresh());
+        shop.simulation.getNetwork().isolate(List.of(device.machine.getEndpoint()));
+        assertThat(shop.await(device.wallet.send(device.key.getPublicKey(), 300)).isAccepted())
+                .isFalse();
+        copy.payAccepted(300);
+        shop.simulation.getNetwork().heal();
+
+        assertThat(device.awaitBalance(balance -> balance.pending() == 0, Duration.ofSeconds(30)).spendable())
+                .isEqualTo(700);
     }
 
     @Test

@@ -109,7 +109,7 @@ class WalletPaymentTest {
 
         device.signUnusedPayment(300);
         device.payAccepted(200);
-        shop.runBatches(16);
+        shop.runBatches(40);
         assertThat(device.wallet.getBalance())
                 .extracting("spendable", "account", "unsettled", "pending", "awaitingReclaim")
                 .containsExactly(500L, 300L, 0L, 0L, 0L);

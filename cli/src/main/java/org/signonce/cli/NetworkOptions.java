@@ -1,4 +1,4 @@
-package org.signonce.cli.wallet;
+package org.signonce.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,9 +24,16 @@ public final class NetworkOptions {
                         : Deployment.load(cluster.getDirectory()).getNetworkFile());
     }
 
+    /** Returns the local cluster, from which the value of the omitted option {@code optionName} is taken. */
+    public Deployment loadLocalCluster(String optionName) throws IOException {
+        if (networkFile != null) {
+            throw new IllegalArgumentException("--network needs " + optionName);
+        }
+        return Deployment.load(cluster.getDirectory());
+    }
+
     /** Returns the local cluster, or null if the options name a network file. */
-    @Nullable
-    Path getClusterDirectory() {
+    public @Nullable Path getClusterDirectory() {
         return networkFile == null ? cluster.getDirectory().toAbsolutePath().normalize() : null;
     }
 }

@@ -1,0 +1,111 @@
+package org.signonce.cli.merchant;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cli.NetworkOptions;
+import org.signonce.cli.Output;
+import org.signonce.client.Ledger;
+import org.signonce.cluster.KeyFiles;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.AtomicFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code signonce merchant}. */
+@Command(name = "merchant", description = "Register a merchant, issue its API keys and read its account.")
+public final class MerchantCommand {
+    private static final String MERCHANT_HELP =
+            "The merchant's public key. Default: the local cluster's sample merchant.";
+
+    @Command(
+            name = "create",
+            description = "Let the acquirer reverse payments to a merchant, which every merchant needs.")
+    void createMerchant(
+            @Mixin NetworkOptions network,
+            @Option(
+                            names = "--key-file",
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "The merchant's key; created if missing.")
+                    Path keyFile,
+            @Option(
+                            names = "--reversal-key",
+                            paramLabel = "KEY",
+                            description = "The acquirer's public reversal key. Default: the local cluster's.")
+                    @Nullable
+                    String reversalKeyHex,
+            @Mixin Output output)
+            throws IOException {
+        PublicKey reversalKey = reversalKeyHex != null
+                ? PublicKey.fromHex(reversalKeyHex)
+                : network.loadLocalCluster("--reversal-key").readReversalKey().getPublicKey();
+        PublicKey merchant = MerchantRegistration.register(network.readNetwork(), keyFile, reversalKey);
+        output.printResult(Map.of("merchant", merchant), merchant.toString());
+    }
+
+    @Command(name = "api-key", description = "Issue the API key of a terminal or a merchant. The acquirer runs this.")
+    void issueApiKey(
+            @Mixin NetworkOptions network,
+            @Option(names = "--merchant", paramLabel = "KEY", description = MERCHANT_HELP) @Nullable String merchantHex,
+            @Option(
+                            names = "--terminal",
+                            paramLabel = "ID",
+                            description = "Default: a key for all terminals, which also allows refunds.")
+                    @Nullable
+                    Long terminalId,
+            @Option(
+                            names = "--token-secret",
+                            paramLabel = "FILE",
+                            description = "The acquirer's token.secret. Default: the local cluster's.")
+                    @Nullable
+                    Path secretFile,
+            @Option(
+                            names = "--write",
+                            paramLabel = "FILE",
+                            description = "Write the key to a private file instead of printing it.")
+                    @Nullable
+                    Path apiKeyFile,
+            @Mixin Output output)
+            throws IOException {
+        TokenAuthority authority = new TokenAuthority(
+                secretFile != null
+                        ? KeyFiles.readSecret(secretFile)
+                        : network.loadLocalCluster("--token-secret").readTokenSecret());
+        PublicKey merchant = getMerchant(network, merchantHex);
+        GatewayCredential credential = terminalId == null
+                ? authority.issueMerchantCredential(merchant)
+                : authority.issueTerminalCredential(merchant, terminalId);
+        if (apiKeyFile == null) {
+            output.printResult(Map.of("merchant", merchant, "api_key", credential.toApiKey()), credential.toApiKey());
+        } else {
+            AtomicFiles.writePrivate(apiKeyFile, credential.toApiKey() + "\n");
+            output.printResult(Map.of("merchant", merchant, "file", apiKeyFile.toString()), "Wrote " + apiKeyFile);
+        }
+    }
+
+    @Command(name = "balance", description = "Print a merchant's ledger account, including unconfirmed batches.")
+    void printBalance(
+            @Mixin NetworkOptions network,
+            @Option(names = "--merchant", paramLabel = "KEY", description = MERCHANT_HELP) @Nullable String merchantHex,
+            @Mixin Output output)
+            throws IOException {
+        PublicKey merchant = getMerchant(network, merchantHex);
+        try (Ledger ledger = Ledger.connect(network.readNetwork())) {
+            AccountStatus account = ledger.getAccount(merchant);
+            output.printResult(
+                    account, "balance %d, refunds owed %d".formatted(account.balance(), account.refundDebt()));
+        }
+    }
+
+    private static PublicKey getMerchant(NetworkOptions network, @Nullable String merchantHex) throws IOException {
+        return merchantHex != null
+                ? PublicKey.fromHex(merchantHex)
+                : SampleMerchant.open(network.loadLocalCluster("--merchant")).account();
+    }
+}

@@ -1,0 +1,172 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Installs the project outside the checkout as users do, and pays with each installation. Everything is built from a
+ * clone of the checkout's git URL, so uncommitted changes are not included.
+ */
+class PackagingTest {
+    private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
+    private static final long PROCESS_TIMEOUT_MINUTES = 15;
+
+    @RegisterExtension
+    static final ClusterExtension CLUSTER =
+            new ClusterExtension(ClusterExtension.createSmallTopology().build());
+
+    @TempDir
+    static Path root;
+
+    private static Path clone;
+    private static Path localRepository;
+
+    @BeforeAll
+    static void cloneAndBuild() throws Exception {
+        assumeTrue(Files.exists(CHECKOUT.resolve(".git")), "the sources are not a git checkout");
+        clone = root.resolve("clone");
+        runProcess(root, "git", "clone", "--quiet", "--depth=1", CHECKOUT.toUri(), clone);
+        runProcess(root, clone.resolve("signonce"), "version");
+        localRepository = linkLocalRepository();
+        runMaven(clone, "--projects=distribution", "--also-make", "-Dmaven.test.skip=true", "install");
+    }
+
+    /** JUnit would print a warning for each link that it deletes. */
+    @AfterAll
+    static void deleteLinks() throws IOException {
+        try (Stream<Path> paths = Files.walk(root, 3)) {
+            for (Path link : paths.filter(Files::isSymbolicLink).toList()) {
+                Files.delete(link);
+            }
+        }
+    }
+
+    @Test
+    void cloneOfTheGitUrlPays() throws Exception {
+        assertLauncherPays(clone.resolve("signonce"));
+    }
+
+    @Test
+    void releaseArchivePays() throws Exception {
+        Path installation = Files.createDirectory(root.resolve("installation"));
+        try (Stream<Path> files = Files.list(clone.resolve("distribution/target"))) {
+            Path archive = files.filter(file -> file.toString().endsWith(".tar.gz"))
+                    .findFirst()
+                    .orElseThrow();
+            runProcess(installation, "tar", "--extract", "--strip-components=1", "--file", archive);
+        }
+
+        assertThat(installation.resolve("pom.xml")).doesNotExist();
+        assertThat(installation.resolve("workloads/peak.json")).exists();
+        assertLauncherPays(Files.createSymbolicLink(root.resolve("signonce"), installation.resolve("signonce")));
+    }
+
+    @Test
+    void mavenArtifactPaysAndHasNoServerDependency() throws Exception {
+        Path project = Files.move(clone.resolve("examples/java"), root.resolve("first-payment"));
+        runMaven(project, "package");
+        try (Stream<Path> files = Files.list(project.resolve("target/dependency"))) {
+            List<String> names =
+                    files.map(file -> file.getFileName().toString()).toList();
+            assertThat(names)
+                    .filteredOn(name -> name.startsWith("signonce-"))
+                    .map(name -> name.substring(0, name.lastIndexOf('-')))
+                    .containsExactlyInAnyOrder("signonce-client", "signonce-runtime", "signonce-protocol");
+            assertThat(names).noneMatch(name -> name.matches("(ratis|picocli|logback|fastutil).*"));
+        }
+
+        Path cluster = CLUSTER.getDeployment().directory();
+        Path wallet = project.resolve("wallet");
+        Path apiKey = project.resolve("terminal.key");
+        CommandResult.runCommand("wallet", "create", "--cluster", cluster, "-w", wallet)
+                .requireSuccess();
+        CommandResult.runCommand("wallet", "fund", "-w", wallet, "--issue", "--amount", 1_000)
+                .requireSuccess();
+        CommandResult.runCommand("merchant", "api-key", "--cluster", cluster, "--terminal", 2, "--write", apiKey)
+                .requireSuccess();
+        Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+        Path network = CLUSTER.getDeployment().getNetworkFile();
+
+        assertThat(runProcess(project, java, "-jar", "target/first-payment.jar", network, wallet, apiKey, "terminal"))
+                .contains("ACCEPTED", "spendable: 720");
+    }
+
+    private static void assertLauncherPays(Path launcher) throws Exception {
+        Path directory = Files.createTempDirectory(root, "user-");
+        runProcess(
+                directory,
+                launcher,
+                "wallet",
+                "create",
+                "--cluster",
+                CLUSTER.getDeployment().directory());
+        runProcess(directory, launcher, "wallet", "fund", "--issue", "--amount", 1_000);
+
+        assertThat(runProcess(directory, launcher, "wallet", "pay", "--amount", 280, "--timeout-ms", 20_000))
+                .contains("Accepted 280", "720 left");
+    }
+
+    /** Returns a local Maven repository that shares the user's downloads but keeps what the test installs to itself. */
+    private static Path linkLocalRepository() throws IOException {
+        Path shared =
+                Path.of(System.getProperty("localRepository", System.getProperty("user.home") + "/.m2/repository"));
+        Path linked = root.resolve("repository");
+        linkChildren(shared, linked, "org");
+        linkChildren(shared.resolve("org"), linked.resolve("org"), "signonce");
+        return linked;
+    }
+
+    private static void linkChildren(Path source, Path target, String excludedName) throws IOException {
+        Files.createDirectories(target);
+        try (Stream<Path> children = Files.list(source)) {
+            for (Path child :
+                    children.filter(path -> !path.endsWith(excludedName)).toList()) {
+                Files.createSymbolicLink(target.resolve(child.getFileName()), child);
+            }
+        }
+    }
+
+    private static void runMaven(Path directory, String... arguments) throws Exception {
+        List<String> command =
+                new ArrayList<>(List.of("mvn", "--batch-mode", "--quiet", "-Dmaven.repo.local=" + localRepository));
+        command.addAll(List.of(arguments));
+        runProcess(directory, command.toArray());
+    }
+
+    /** Returns the output of a command that must succeed. */
+    private static String runProcess(Path directory, Object... command) throws Exception {
+        Path outputFile = Files.createTempFile(root, "output-", ".log");
+        ProcessBuilder builder = new ProcessBuilder(
+                        Arrays.stream(command).map(String::valueOf).toList())
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile());
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Process process = builder.start();
+        try {
+            boolean exited = process.waitFor(PROCESS_TIMEOUT_MINUTES, TimeUnit.MINUTES);
+            String output = Files.readString(outputFile);
+            assertThat(exited && process.exitValue() == 0)
+                    .as("%s succeeds; its output is:%n%s", builder.command(), output)
+                    .isTrue();
+            return output;
+        } finally {
+            process.descendants().forEach(ProcessHandle::destroyForcibly);
+            process.destroyForcibly();
+        }
+    }
+}
