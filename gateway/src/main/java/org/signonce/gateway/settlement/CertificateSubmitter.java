@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Submits the certificate outbox to the ledger, oldest entry first, and releases each entry on its receipt. */
 public final class CertificateSubmitter implements Outbox.Processor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CertificateSubmitter.class);
-    private static final int MAX_CALLS_PER_PARTITION = 64;
+    private static final int MAX_CALLS_PER_PARTITION = 256;
 
     private final Environment environment;
     private final LedgerClient ledger;
