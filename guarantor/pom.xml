@@ -23,5 +23,12 @@
       <artifactId>ratis-server</artifactId>
       <version>${ratis.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.signonce</groupId>
+      <artifactId>signonce-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
