@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Spend;
@@ -16,7 +17,9 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.simulated.DelayRange;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -69,6 +72,42 @@ class RecoveryTest {
 
         assertThat(result).extracting("code").isEqualTo(ErrorCode.UNAVAILABLE);
         receipts.put(certificate.spend(), ledger.submit(certificate));
+        assertReceiptsHold();
+    }
+
+    @Test
+    void receiptSurvivesAPowerLossOfTheMirrorTogetherWithTheLossOfThePrimarysDisk() {
+        mirror.setDiskLatency(DelayRange.ofMillis(50, 50));
+        // A power loss sometimes lets the write in progress complete, so one round would prove little.
+        for (int round = 0; round < 10; round++) {
+            pay(1);
+            mirror.losePower();
+            ledger.destroyDisk(primary);
+            ledger.start(mirror);
+            ledger.start(primary);
+            ledger.awaitReady();
+        }
+
+        assertReceiptsHold();
+    }
+
+    @Test
+    void delayedAppendFromADestroyedPrimaryDoesNotExtendTheMirror() {
+        pay(1);
+        Cancellable delay = ledger.simulation
+                .getNetwork()
+                .delayMessages(message -> message.destination().equals(mirror.getEndpoint()), Duration.ofMillis(400));
+        Certificate unacknowledged = ledger.certify(ledger.createSpend(lock, 4000, 10, merchant));
+        new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO)
+                .submitCertificates(List.of(unacknowledged), _ -> {});
+        ledger.simulation.runFor(Duration.ofMillis(50));
+        delay.cancel();
+
+        ledger.destroyDisk(primary);
+        ledger.start(primary);
+        ledger.simulation.runFor(Duration.ofMillis(500));
+        pay(1);
+
         assertReceiptsHold();
     }
 
