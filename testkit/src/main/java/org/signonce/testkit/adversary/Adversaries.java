@@ -28,7 +28,8 @@ public final class Adversaries {
                     workload.operators(), workload.topology().operators()));
         }
         if (!scenarios.isEmpty()) {
-            scenarios.add(new EvidenceSubscriber());
+            scenarios.add(new EvidenceSubscriber(workload.operators().stream()
+                    .anyMatch(operator -> operator.behavior() == OperatorSpec.Behavior.EQUIVOCATING)));
         }
         return scenarios;
     }

@@ -19,7 +19,7 @@ public record CheatingSpec(
     private static final long MAX_DELAY_MS = 3_600_000;
 
     private static final CheatingSpec DEFAULT = new CheatingSpec(
-            new Probes(0, /* delayMs= */ 15_000),
+            new Probes(0, /* delayMillis= */ 15_000),
             new Races(
                     0,
                     List.of(List.of(2, 2, 1), List.of(3, 2), List.of()),
@@ -28,8 +28,8 @@ public record CheatingSpec(
                     /* followUpRatio= */ 0.05),
             new Rate(0),
             new Rate(0),
-            new Withholding(0, /* maxDelayMs= */ 10_000),
-            new DoubleSpends(0, List.of(Delivery.values()), /* claimTimeoutMs= */ 0),
+            new Withholding(0, /* maxDelayMillis= */ 10_000),
+            new DoubleSpends(0, List.of(Delivery.values()), /* claimTimeoutMillis= */ 0),
             new Fallback(0, /* leadBatches= */ 10, /* massExpiryLockCount= */ 0));
 
     /** Attempts per second, summed over all workers. */
@@ -39,11 +39,11 @@ public record CheatingSpec(
         }
     }
 
-    /** Spends that every guarantor signs, and whose inputs are probed {@code delayMs} later and after each fault. */
-    public record Probes(double ratePerSecond, long delayMs) {
+    /** Spends that every guarantor signs, and whose inputs are probed {@code delayMillis} later and after each fault. */
+    public record Probes(double ratePerSecond, long delayMillis) {
         public Probes {
             requireRate(ratePerSecond);
-            requireRange("delay_ms", delayMs, 0, MAX_DELAY_MS);
+            requireRange("delay_millis", delayMillis, 0, MAX_DELAY_MS);
         }
     }
 
@@ -69,10 +69,10 @@ public record CheatingSpec(
         }
     }
 
-    public record Withholding(double ratePerSecond, long maxDelayMs) {
+    public record Withholding(double ratePerSecond, long maxDelayMillis) {
         public Withholding {
             requireRate(ratePerSecond);
-            requireRange("max_delay_ms", maxDelayMs, 0, MAX_DELAY_MS);
+            requireRange("max_delay_millis", maxDelayMillis, 0, MAX_DELAY_MS);
         }
     }
 
@@ -88,12 +88,12 @@ public record CheatingSpec(
         REVERSED_SECOND
     }
 
-    /** @param claimTimeoutMs how long the run waits at its end for bonds to pay the claims */
-    public record DoubleSpends(double ratePerSecond, List<Delivery> deliveries, long claimTimeoutMs) {
+    /** @param claimTimeoutMillis how long the run waits at its end for bonds to pay the claims */
+    public record DoubleSpends(double ratePerSecond, List<Delivery> deliveries, long claimTimeoutMillis) {
         public DoubleSpends {
             requireRate(ratePerSecond);
             requireRange("the length of deliveries", deliveries.size(), 1, 1_000);
-            requireRange("claim_timeout_ms", claimTimeoutMs, 0, MAX_DELAY_MS);
+            requireRange("claim_timeout_millis", claimTimeoutMillis, 0, MAX_DELAY_MS);
         }
     }
 

@@ -75,7 +75,7 @@ final class ConflictProbeScenario extends PeriodicScenario {
                             coinsList.get(index), ballots.get(index).getVoterMask()))
                     .toList();
             retainRound(new Round(timeMs, signed));
-            Thread.sleep(spec.delayMs());
+            Thread.sleep(spec.delayMillis());
             sendProbes(signed);
         }
 

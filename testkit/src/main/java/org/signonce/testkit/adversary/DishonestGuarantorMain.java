@@ -13,7 +13,7 @@ import org.signonce.testkit.fault.process.FaultyNodeMain;
 import org.signonce.testkit.fault.process.ForwardingEnvironment;
 import org.signonce.testkit.fault.process.LinkConditions;
 
-/** Runs a guarantor node that misbehaves. Its arguments are {@code CONFIG_FILE BEHAVIOR [DELAY_MS]}. */
+/** Runs a guarantor node that misbehaves. Its arguments are {@code CONFIG_FILE BEHAVIOR [DELAY_MILLIS]}. */
 public final class DishonestGuarantorMain {
     private DishonestGuarantorMain() {}
 
@@ -42,6 +42,6 @@ public final class DishonestGuarantorMain {
         return new LaunchOptions(
                 DishonestGuarantorMain.class.getName(),
                 FaultyNodeMain.createLaunchOptions(link, Duration.ZERO).jvmOptions(),
-                List.of(spec.behavior().name(), Long.toString(spec.delayMs())));
+                List.of(spec.behavior().name(), Long.toString(spec.delayMillis())));
     }
 }

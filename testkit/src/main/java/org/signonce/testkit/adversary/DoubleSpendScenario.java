@@ -53,6 +53,15 @@ final class DoubleSpendScenario extends PeriodicScenario {
                 Attempt attempt = collectBothCertificates(coins);
                 cheater.addCount("double_spends." + delivery.name().toLowerCase(Locale.ROOT), 1);
                 cheater.addCount("double_spends", 1);
+                cheater.addCount(
+                        "double_spends.committee_%d.%s"
+                                .formatted(
+                                        coins.getCommitteeId(),
+                                        attempt.second().hasQuorum()
+                                                        && attempt.first().hasQuorum()
+                                                ? "two_certificates"
+                                                : "prevented"),
+                        1);
                 deliverAttempt(attempt, delivery);
             }
         }
@@ -61,7 +70,7 @@ final class DoubleSpendScenario extends PeriodicScenario {
         @Override
         public void finishAttack() throws InterruptedException {
             BlockingLedger ledger = cheater.getContext().getLedger();
-            long deadlineMs = System.currentTimeMillis() + spec.claimTimeoutMs();
+            long deadlineMs = System.currentTimeMillis() + spec.claimTimeoutMillis();
             // Claims reach the bond's partition with the batch that holds them.
             ledger.awaitConfirmed(0, ledger.fetchSealedHeight() + 2);
             for (OperatorSpec operator : cheater.getContext().getWorkload().operators()) {
@@ -112,8 +121,9 @@ final class DoubleSpendScenario extends PeriodicScenario {
                     gate.abortTap(attempt.secondPurchase());
                 }
             }
-            // Gateways refuse the votes of a convicted operator, but the ledger honors them.
-            Thread.sleep(delivery == Delivery.LEDGER ? 0 : 6_000);
+            // Gateways refuse the votes of a convicted operator, but the ledger honors them. The delay keeps this
+            // submission from supplying the evidence that the gateways' reports must yield in time.
+            Thread.sleep(delivery == Delivery.LEDGER ? Duration.ZERO : EvidenceSubscriber.EVIDENCE_DEADLINE);
             cheater.submitToLedger(List.of(attempt.first(), attempt.second()));
         }
 

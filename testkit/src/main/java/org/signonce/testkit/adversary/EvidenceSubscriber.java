@@ -20,8 +20,16 @@ final class EvidenceSubscriber implements Scenario {
     private static final int POLL_WAIT_MS = 5_000;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+    static final Duration EVIDENCE_DEADLINE = Duration.ofSeconds(5);
+
+    private final Duration finalWait;
     private @Nullable ProductionEnvironment environment;
     private boolean isFinished;
+
+    /** If evidence is expected, the last equivocation of the run gets its whole deadline. */
+    EvidenceSubscriber(boolean expectsEvidence) {
+        this.finalWait = expectsEvidence ? EVIDENCE_DEADLINE : Duration.ZERO;
+    }
 
     @Override
     public void prepare(RunContext context) {
@@ -37,7 +45,8 @@ final class EvidenceSubscriber implements Scenario {
     }
 
     @Override
-    public void finish() {
+    public void finish() throws InterruptedException {
+        Thread.sleep(finalWait);
         Objects.requireNonNull(environment).runOnLoop(() -> isFinished = true);
     }
 

@@ -9,10 +9,10 @@ import org.signonce.runtime.directory.NetworkDirectory;
  * One entry of a workload's "operators" section: every node of this operator misbehaves.
  *
  * @param operator the operator's index
- * @param delayMs how long a slow operator holds each answer
+ * @param delayMillis how long a slow operator holds each answer
  * @param bond the amount that the run posts as the operator's bond
  */
-public record OperatorSpec(int operator, Behavior behavior, long delayMs, long bond) {
+public record OperatorSpec(int operator, Behavior behavior, long delayMillis, long bond) {
     public enum Behavior {
         SLOW,
         SILENT,
@@ -26,7 +26,7 @@ public record OperatorSpec(int operator, Behavior behavior, long delayMs, long b
         if (behavior == null) {
             throw new IllegalArgumentException("behavior is required");
         }
-        requireRange("delay_ms", delayMs, behavior == Behavior.SLOW ? 1 : 0, 60_000);
+        requireRange("delay_millis", delayMillis, behavior == Behavior.SLOW ? 1 : 0, 60_000);
         requireRange("bond", bond, 0, 1L << 50);
     }
 

@@ -34,7 +34,7 @@ final class WithholdingScenario extends PeriodicScenario {
         if (isReversalFirst) {
             abortTaps(cheater, aborted);
         }
-        Thread.sleep(cheater.getRandom().nextLong(spec.maxDelayMs() + 1));
+        Thread.sleep(cheater.getRandom().nextLong(spec.maxDelayMillis() + 1));
         cheater.submitToLedger(ballots);
         if (!isReversalFirst) {
             abortTaps(cheater, aborted);
