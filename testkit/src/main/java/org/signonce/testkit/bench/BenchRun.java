@@ -17,6 +17,7 @@ import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.testkit.adversary.Adversaries;
 import org.signonce.testkit.fault.FaultSchedule;
+import org.signonce.testkit.load.FloodingTerminal;
 import org.signonce.testkit.load.HonestTraffic;
 import org.signonce.testkit.report.AttemptStatistics;
 import org.signonce.testkit.report.FaultEvent;
@@ -53,7 +54,10 @@ public final class BenchRun implements AutoCloseable {
         this.context = context;
         this.options = options;
         this.traffic = context.getWorkload().traffic();
-        this.scenarios = Adversaries.createScenarios(context.getWorkload());
+        this.scenarios = new ArrayList<>(Adversaries.createScenarios(context.getWorkload()));
+        if (traffic.floodRatePerSecond() > 0) {
+            scenarios.add(new FloodingTerminal());
+        }
         this.faultSchedule = new FaultSchedule(
                 context,
                 scenarios.stream()
@@ -85,6 +89,7 @@ public final class BenchRun implements AutoCloseable {
                 options.share().count(),
                 measurement.startTimeMs(),
                 measurement.seconds(),
+                workload.traffic().phases(),
                 counters,
                 measurement.usage(),
                 verifyMicros,

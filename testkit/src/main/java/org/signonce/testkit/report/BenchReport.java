@@ -32,6 +32,7 @@ public record BenchReport(
         Map<String, Double> diskGrowthBytesPerTransfer,
         Map<String, Long> maxResidentBytes,
         Map<String, Long> counters,
+        List<Phase> phases,
         long startTimeMs,
         List<FaultEvent> faults,
         List<Second> timeSeries) {
@@ -46,6 +47,14 @@ public record BenchReport(
                     statistics.getLatencyMs(100));
         }
     }
+
+    /** One phase of the workload; {@code goodputPerSecond} counts the attempts that were accepted within 300 ms. */
+    public record Phase(
+            double ratePerSecond,
+            int durationSeconds,
+            double goodputPerSecond,
+            double successRatio,
+            Latency latencyMs) {}
 
     /** The attempts that were scheduled in one second of the measured interval. */
     public record Second(long attempted, long acceptedInTime, Latency latencyMs) {}

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.checker.CheckReport;
+import org.signonce.testkit.workload.TrafficSpec;
 
 /** Merges the results of a run's workers into its report. */
 public final class ReportBuilder {
@@ -78,6 +79,7 @@ public final class ReportBuilder {
                 divideByTransfers(usage.diskGrowthBytes()),
                 usage.maxResidentBytes(),
                 counters.toSortedMap(),
+                summarizePhases(),
                 workers.getFirst().startTimeMs(),
                 faults,
                 seconds.stream()
@@ -111,11 +113,31 @@ public final class ReportBuilder {
         int windowSeconds = Math.min(WINDOW_SECONDS, seconds.size());
         double minRatio = 1;
         for (int start = 0; start + windowSeconds <= seconds.size(); start++) {
-            var window = new AttemptStatistics();
-            seconds.subList(start, start + windowSeconds).forEach(window::add);
-            minRatio = Math.min(minRatio, window.getSuccessRatio());
+            minRatio = Math.min(minRatio, sumSeconds(start, windowSeconds).getSuccessRatio());
         }
         return minRatio;
+    }
+
+    private List<BenchReport.Phase> summarizePhases() {
+        List<BenchReport.Phase> summaries = new ArrayList<>();
+        int startSecond = 0;
+        for (TrafficSpec.Phase phase : workers.getFirst().phases()) {
+            AttemptStatistics statistics = sumSeconds(startSecond, phase.durationSeconds());
+            summaries.add(new BenchReport.Phase(
+                    roundToTenth(phase.ratePerSecond()),
+                    phase.durationSeconds(),
+                    roundToTenth((double) statistics.getAcceptedInTime() / phase.durationSeconds()),
+                    statistics.getSuccessRatio(),
+                    BenchReport.Latency.of(statistics)));
+            startSecond += phase.durationSeconds();
+        }
+        return summaries;
+    }
+
+    private AttemptStatistics sumSeconds(int startSecond, int secondCount) {
+        var sum = new AttemptStatistics();
+        seconds.subList(startSecond, startSecond + secondCount).forEach(sum::add);
+        return sum;
     }
 
     private Map<String, Double> divideByTransfers(Map<String, Long> valuesByRole) {

@@ -3,6 +3,7 @@ package org.signonce.testkit.report;
 import java.util.List;
 import java.util.Map;
 import org.signonce.checker.CheckReport;
+import org.signonce.testkit.workload.TrafficSpec;
 
 /**
  * Everything that one load generator process measured, in a form that merges with the other workers' results.
@@ -17,6 +18,7 @@ public record WorkerResult(
         int workerCount,
         long startTimeMs,
         List<AttemptStatistics> seconds,
+        List<TrafficSpec.Phase> phases,
         Map<String, Long> counters,
         ResourceUsage usage,
         double verifyUs,

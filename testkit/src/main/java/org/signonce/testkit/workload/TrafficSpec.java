@@ -23,6 +23,7 @@ public record TrafficSpec(
         double abortRatio,
         Retries retries,
         double statusQueryRatio,
+        double floodRatePerSecond,
         int loadThreads,
         int terminalFlushIntervalMicros) {
     private static final int MAX_DURATION_SECONDS = 86_400;
@@ -45,6 +46,7 @@ public record TrafficSpec(
             /* abortRatio= */ 0,
             new Retries(0, 0.5, 2, 500),
             /* statusQueryRatio= */ 0,
+            /* floodRatePerSecond= */ 0,
             /* loadThreads= */ 0,
             /* terminalFlushIntervalMicros= */ 2_000);
 
@@ -113,6 +115,7 @@ public record TrafficSpec(
         requireRatio("duplicate_ratio", duplicateRatio);
         requireRatio("abort_ratio", abortRatio);
         requireRatio("status_query_ratio", statusQueryRatio);
+        requireRange("flood_rate_per_second", floodRatePerSecond, 0, 1_000_000.0);
         requireRange("load_threads", loadThreads, 0, 256);
         requireRange("terminal_flush_interval_micros", terminalFlushIntervalMicros, 100, 100_000);
     }

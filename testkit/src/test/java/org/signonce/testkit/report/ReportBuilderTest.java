@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.signonce.checker.CheckReport;
 import org.signonce.runtime.config.Json;
+import org.signonce.testkit.workload.TrafficSpec.Phase;
 
 class ReportBuilderTest {
     private static final int DURATION_SECONDS = 30;
@@ -32,6 +33,7 @@ class ReportBuilderTest {
                 .containsExactly(63L, 61L, 1L, 1L);
         assertThat(report.successRatio()).isEqualTo(60.0 / 63);
         assertThat(report.minWindowSuccessRatio()).isEqualTo(20.0 / 23);
+        assertThat(report.phases()).extracting(BenchReport.Phase::successRatio).containsExactly(20.0 / 21, 40.0 / 42);
         assertThat(report.latencyMs().p50()).isCloseTo(10, within(0.1));
         assertThat(report.latencyMs().max()).isCloseTo(300, within(3.0));
     }
@@ -71,6 +73,7 @@ class ReportBuilderTest {
                 workerCount,
                 0,
                 seconds,
+                List.of(new Phase(2, 10), new Phase(2, 20)),
                 Map.of("races", 5L),
                 new ResourceUsage(Map.of("load_generator", 600L), Map.of(), Map.of(), Map.of()),
                 36,

@@ -1,0 +1,81 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.systemtests.CommandResult.runCommand;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.signonce.cli.ExitCode;
+
+/** Runs {@code bench} on a small private cluster. It asserts what happened and what was checked, never how fast. */
+class BenchCommandTest {
+    private static final String WORKLOAD = """
+            {
+              "topology": {
+                "operators": 3, "committee_size": 3, "threshold": 2, "nodes_per_operator": 1,
+                "ledger_partitions": 1, "watchtowers": 1, "batch_interval_millis": 1000
+              },
+              "traffic": {
+                "phases": [{"rate_per_second": 60, "duration_seconds": 6}],
+                "warmup_seconds": 2,
+                "wallets": {"count": 200}, "merchants": {"count": 10},
+                "inputs_per_spend": {"min": 1, "max": 3}, "tap_timeout_millis": 30000,
+                "wallet_to_wallet_ratio": 0.1, "duplicate_ratio": 0.2, "abort_ratio": 0.1, "top_up_ratio": 0.1,
+                "flood_rate_per_second": 20
+              },
+              "faults": {"timed": [{"at_seconds": 0, "fault": {"type": "power_loss", "node": "operator-1-0"}}]}
+            }""";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void runsAWorkloadWithAFaultAndLeavesAHistoryThatCheckAccepts() throws IOException {
+        Path workloadFile = Files.writeString(directory.resolve("workload.json"), WORKLOAD);
+        Path runDirectory = directory.resolve("run");
+
+        JsonNode report = runCommand(
+                        "bench", "--workload", workloadFile, "--run-directory", runDirectory, "--output", "json")
+                .requireSuccess()
+                .parseStdout();
+
+        assertThat(report.get("violations")).isEmpty();
+        assertThat(report.get("unsettled").asLong()).isZero();
+        assertThat(report.get("attempted").asLong()).isBetween(250L, 400L);
+        assertThat(report.get("accepted").asLong()).isPositive();
+        assertThat(report.get("faults_injected").asLong()).isEqualTo(1);
+        assertThat(report.get("cpu_us_per_transfer").fieldNames())
+                .toIterable()
+                .containsExactlyInAnyOrder("total", "gateway", "guarantor", "ledger", "load_generator", "watchtower");
+        assertThat(report.at("/counters/wallet_to_wallet_transfers").asLong()).isPositive();
+        assertThat(report.at("/counters/duplicates").asLong()).isPositive();
+
+        JsonNode check = runCommand("check", runDirectory.resolve("history"), "--output", "json")
+                .requireSuccess()
+                .parseStdout();
+        assertThat(check.at("/counts/accepted_taps").asLong())
+                .isGreaterThanOrEqualTo(report.get("accepted").asLong());
+
+        JsonNode merged = runCommand(
+                        "bench", "merge", "--results", runDirectory.resolve("result.json"), "--output", "json")
+                .requireSuccess()
+                .parseStdout();
+        assertThat(merged).isEqualTo(report);
+    }
+
+    @Test
+    void rejectsAnUnknownKeyBeforeItStartsAnything() throws IOException {
+        Path workloadFile = Files.writeString(directory.resolve("workload.json"), "{\"traffic\": {\"walets\": {}}}");
+
+        CommandResult result =
+                runCommand("bench", "--workload", workloadFile, "--run-directory", directory.resolve("run"));
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.USAGE);
+        assertThat(result.stderr()).contains("unknown key \"walets\"");
+        assertThat(directory.resolve("run")).doesNotExist();
+    }
+}
