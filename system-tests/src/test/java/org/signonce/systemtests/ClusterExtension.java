@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -100,6 +101,12 @@ public final class ClusterExtension
     /** Returns a new directory that is deleted with the cluster. */
     public Path createDirectory(String prefix) throws IOException {
         return Files.createTempDirectory(directory, prefix + "-");
+    }
+
+    /** Runs a command in this JVM with {@code --cluster} set to this cluster. */
+    public CommandResult runCommand(Object... arguments) {
+        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--cluster", directory))
+                .toArray());
     }
 
     /** Closes {@code resource} after the current test. */

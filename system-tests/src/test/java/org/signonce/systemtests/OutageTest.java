@@ -94,6 +94,19 @@ class OutageTest {
         }
     }
 
+    @Test
+    void rollingRestartOfEveryNodeFailsNoPayment() throws Exception {
+        var load = new PaymentLoad(shoppers.listWallets(), terminal);
+        try (load) {
+            load.waitForMorePayments(20);
+            CLUSTER.runCommand("cluster", "restart", "all").requireSuccess();
+            load.waitForMorePayments(20);
+        }
+
+        assertThat(load.listFailures()).isEmpty();
+        waitForMerchantBalance(load.listAccepted().size());
+    }
+
     private List<TapResult> payTimes(int count) {
         return IntStream.range(0, count)
                 .mapToObj(_ -> terminal.beginTap(10))

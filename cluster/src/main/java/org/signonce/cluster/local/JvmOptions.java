@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
 
@@ -31,12 +32,31 @@ public final class JvmOptions {
         return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
-    /** Returns this JVM's class path with absolute entries. */
+    /** Returns this JVM's class path with absolute entries, the libraries first as {@link ClassDataArchive} requires. */
     public static String getClassPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                .filter(entry -> !entry.isEmpty())
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        return Stream.concat(listLibraries().stream(), streamClassPath())
+                .distinct()
                 .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    /** Returns the third-party jars on this JVM's class path. */
+    static List<String> listLibraries() {
+        return streamClassPath()
+                .filter(entry ->
+                        entry.endsWith(".jar") && !new File(entry).getName().startsWith("signonce-"))
+                .sorted()
+                .toList();
+    }
+
+    /** Returns whether dozens of JVMs compete for a few cores, so that start-up cost matters more than peak speed. */
+    static boolean isSmallMachine() {
+        return Runtime.getRuntime().availableProcessors() <= SMALL_MACHINE_CORES;
+    }
+
+    private static Stream<String> streamClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .filter(entry -> !entry.isEmpty())
+                .map(entry -> Path.of(entry).toAbsolutePath().toString());
     }
 
     static List<String> createNodeOptions(Topology topology, Role role, int nodeCount) {
@@ -48,7 +68,7 @@ public final class JvmOptions {
         options.add("-Xmx" + heapMib + "m");
         // A memory-mapped statistics file can block a safepoint behind the disk writes of the whole cluster.
         options.add("-XX:+PerfDisableSharedMem");
-        if (Runtime.getRuntime().availableProcessors() <= SMALL_MACHINE_CORES) {
+        if (isSmallMachine()) {
             // Dozens of optimizing compilers would take the few cores away from the payments.
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn24m", "-XX:TieredStopAtLevel=1"));
         } else {

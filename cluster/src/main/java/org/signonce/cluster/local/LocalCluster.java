@@ -39,6 +39,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Deployment deployment;
     private final Map<NodeSpec, NodeProcess> processes = new ConcurrentHashMap<>();
     private final Map<NodeSpec, LaunchOptions> launchOptions = new ConcurrentHashMap<>();
+    private final ClassDataArchive archive = new ClassDataArchive();
     private final @Nullable PortReservation ports;
     private @Nullable Watchdog watchdog;
 
@@ -114,6 +115,10 @@ public final class LocalCluster implements AutoCloseable {
             }
         }
         waitUntilReady(deployment.nodes(), progress);
+        if (JvmOptions.isSmallMachine()) {
+            archive.createIfMissing(
+                    deployment.nodes().stream().map(this::getClassListFile).toList());
+        }
     }
 
     /** Starts the process and returns without waiting for readiness. */
@@ -242,8 +247,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private List<String> createJvmOptions(NodeSpec node) {
-        return JvmOptions.createNodeOptions(
-                deployment.topology(), node.role(), deployment.nodes().size());
+        List<String> options = new ArrayList<>(JvmOptions.createNodeOptions(
+                deployment.topology(), node.role(), deployment.nodes().size()));
+        if (JvmOptions.isSmallMachine()) {
+            options.add(archive.createJvmOption(getClassListFile(node)));
+        }
+        return options;
+    }
+
+    private Path getClassListFile(NodeSpec node) {
+        return deployment.getNodeDirectory(node).resolve("classes.list");
     }
 
     private NodeProcess getProcess(NodeSpec node) {

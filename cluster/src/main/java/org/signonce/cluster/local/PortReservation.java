@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * recognized by its bound ports. The blocks lie below the ephemeral range, so that an outgoing connection never takes
  * the port of a node that is restarting.
  */
-final class PortReservation implements AutoCloseable {
+public final class PortReservation implements AutoCloseable {
     private static final int FIRST_PORT = 16_384;
     private static final int BLOCK_SIZE = 128;
     private static final int BLOCK_COUNT = 128;
@@ -27,7 +27,8 @@ final class PortReservation implements AutoCloseable {
         this.locks = locks;
     }
 
-    static PortReservation reserve(int slotCount, int portsPerSlot) throws IOException {
+    /** Reserves {@code slotCount} slots of {@code portsPerSlot} consecutive ports. */
+    public static PortReservation reserve(int slotCount, int portsPerSlot) throws IOException {
         int blockCount = Math.ceilDiv(slotCount, (BLOCK_SIZE - 1) / portsPerSlot);
         int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
         var reservation = new PortReservation(new ArrayList<>());
@@ -43,7 +44,7 @@ final class PortReservation implements AutoCloseable {
     }
 
     /** Returns the first of the {@code portsPerSlot} consecutive ports of a slot. */
-    int getFirstPort(int slotIndex, int portsPerSlot) {
+    public int getFirstPort(int slotIndex, int portsPerSlot) {
         int slotsPerBlock = (BLOCK_SIZE - 1) / portsPerSlot;
         return locks.get(slotIndex / slotsPerBlock).getLocalPort() + 1 + slotIndex % slotsPerBlock * portsPerSlot;
     }

@@ -1,0 +1,167 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.systemtests.ClusterExtension.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.signonce.guarantor.map.ShardMap;
+import org.signonce.runtime.rpc.CallResult;
+
+/** The shard map on real Ratis peers whose disks are rolled back, torn and lost. */
+class ShardMapConsensusTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void storesOnlyTheNextVersionAndPublishesItToNodesThatAreNotVoters() throws Exception {
+        try (var group = new ShardMapGroup(directory, 5)) {
+            group.startNodes(0, 1, 2, 3, 4);
+            ShardMap first = group.readMap();
+            long version = group.commitUpdates(2);
+
+            ShardMap stale = first.withNodes(first.nodes().subList(0, 4));
+            waitUntil(
+                    "the leader refuses a stale update",
+                    () -> group.findLeader()
+                            .filter(leader -> leader.compareAndSet(stale).equals(new CallResult.Success<>(false)))
+                            .isPresent());
+
+            assertThat(group.readMap().nodes()).hasSize(5);
+            waitUntil(
+                    "n4 learns the map", () -> group.getPeer(4).learnedVersion().get() == version);
+        }
+    }
+
+    @Test
+    void fourVotersKeepAnUpdateThatOneRolledBackDiskForgot() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4)) {
+            long version = commitWithoutNodeZeroAndRollBackNodeOne(group, 1, 2, 3);
+
+            // The two peers that lack the update are not a majority, and any third peer holds it.
+            group.startNodes(0, 1);
+            Thread.sleep(2_000);
+            assertThat(group.findLeader()).isEmpty();
+            group.startNodes(2);
+
+            assertThat(group.readMap().version()).isEqualTo(version);
+        }
+    }
+
+    /** Shows that the previous test can fail, and why the number of voters is even. */
+    @Test
+    void threeVotersLoseAnUpdateThatOneRolledBackDiskForgot() throws Exception {
+        try (var group = new ShardMapGroup(directory, 3)) {
+            long version = commitWithoutNodeZeroAndRollBackNodeOne(group, 1, 2);
+
+            group.startNodes(0, 1);
+
+            assertThat(group.readMap().version()).isLessThan(version);
+        }
+    }
+
+    @Test
+    void voterThatIsRolledBackWhileTheOthersRunCatchesUp() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4)) {
+            group.startNodes(1, 2, 3);
+            group.commitUpdates(1);
+            group.backUpDisk(0);
+            group.startNodes(0);
+            long version = group.commitUpdates(3);
+            waitUntil(
+                    "n0 learns the map", () -> group.getPeer(0).learnedVersion().get() == version);
+
+            group.stopNodes(0);
+            group.restoreDisk(0);
+            group.startNodes(0);
+            group.stopNodes(1);
+
+            assertThat(group.commitUpdates(1)).isEqualTo(version + 1);
+        }
+    }
+
+    @Test
+    void everyDiskCanBeReplacedInTurnUnderANewPeerId() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4)) {
+            group.startNodes(0, 1, 2, 3);
+            long version = group.commitUpdates(2 * ShardMapGroup.SNAPSHOT_INTERVAL_ENTRIES);
+
+            for (int index = 0; index < 4; index++) {
+                String lostPeerId = group.getPeer(index).store().getPeerId();
+                group.stopNodes(index);
+                group.replaceDisk(index);
+                group.startNodes(index);
+                assertThat(group.getPeer(index).store().getPeerId()).isNotEqualTo(lostPeerId);
+                group.waitForVoters(0, 1, 2, 3);
+            }
+            group.stopNodes(0, 1, 2, 3);
+            group.startNodes(0, 1, 2);
+
+            assertThat(group.readMap().version()).isEqualTo(version + 4);
+        }
+    }
+
+    @Test
+    void spareNodeReplacesAVoterThatStaysDown() throws Exception {
+        try (var group = new ShardMapGroup(directory, 5)) {
+            group.startNodes(1, 2, 3, 4);
+            group.readMap();
+
+            group.waitForVoters(1, 2, 3, 4);
+            group.stopNodes(1);
+
+            assertThat(group.commitUpdates(1)).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void recoversFromATornLastEntryOnEveryVoter() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4)) {
+            group.startNodes(0, 1, 2);
+            long version = group.commitUpdates(2);
+            group.stopNodes(0, 1, 2);
+            for (int index = 0; index < 3; index++) {
+                appendTornEntry(group.getDataDirectory(index));
+            }
+
+            group.startNodes(0, 1, 2);
+            assertThat(group.commitUpdates(1)).isEqualTo(version + 1);
+            group.stopNodes(0, 1, 2);
+            group.startNodes(0, 1, 2);
+
+            assertThat(group.readMap().version()).isEqualTo(version + 1);
+        }
+    }
+
+    /** Returns the version of an update that only the voters after n1 still hold. All nodes are stopped. */
+    private static long commitWithoutNodeZeroAndRollBackNodeOne(ShardMapGroup group, int... majority) throws Exception {
+        group.startNodes(majority);
+        group.commitUpdates(1);
+        group.stopNodes(1);
+        group.backUpDisk(1);
+        group.startNodes(1);
+        long version = group.commitUpdates(1);
+        group.stopNodes(majority);
+        group.restoreDisk(1);
+        return version;
+    }
+
+    /** Appends the first bytes of an entry and then preallocated zeros, as a power loss during a write leaves them. */
+    private static void appendTornEntry(Path dataDirectory) throws IOException {
+        List<Path> segments;
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            segments = paths.filter(path -> path.getFileName().toString().startsWith("log_inprogress"))
+                    .toList();
+        }
+        assertThat(segments).hasSize(1);
+        byte[] tornEntry = Arrays.copyOf(new byte[] {100, 8, 1, 16, 99, 26, 90}, 4096);
+        Files.write(segments.getFirst(), tornEntry, StandardOpenOption.APPEND);
+    }
+}

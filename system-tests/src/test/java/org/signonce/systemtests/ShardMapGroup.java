@@ -1,0 +1,177 @@
+package org.signonce.systemtests;
+
+import static org.signonce.systemtests.ClusterExtension.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.signonce.cluster.local.Directories;
+import org.signonce.cluster.local.PortReservation;
+import org.signonce.guarantor.control.ratis.RaftSettings;
+import org.signonce.guarantor.control.ratis.RatisShardMapStore;
+import org.signonce.guarantor.map.NodeEntry;
+import org.signonce.guarantor.map.ShardMap;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.production.EnvironmentBuilder;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.tls.CertificateAuthority;
+
+/** The Ratis peers of one operator in this JVM, on real sockets and files. */
+final class ShardMapGroup implements AutoCloseable {
+    static final int SNAPSHOT_INTERVAL_ENTRIES = 16;
+
+    private static final String ORGANIZATION = "operator";
+    private static final NetworkId NETWORK_ID = NetworkId.fromHex("ab".repeat(32));
+    private static final RaftSettings SETTINGS =
+            new RaftSettings(Duration.ofMillis(500), Duration.ofSeconds(3), SNAPSHOT_INTERVAL_ENTRIES);
+
+    record Peer(ProductionEnvironment environment, RatisShardMapStore store, AtomicLong learnedVersion) {
+        CallResult<ShardMap> read() {
+            return environment.await(store::read);
+        }
+
+        CallResult<Boolean> compareAndSet(ShardMap next) {
+            return environment.await(callback -> store.compareAndSet(next, callback));
+        }
+    }
+
+    private final CertificateAuthority authority = CertificateAuthority.generate(ORGANIZATION);
+    private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+    private final Path directory;
+    private final PortReservation ports;
+    private final List<NodeEntry> nodes;
+
+    /** Initializes {@code nodeCount} nodes and starts none. */
+    ShardMapGroup(Path directory, int nodeCount) throws IOException {
+        this.directory = directory;
+        ports = PortReservation.reserve(nodeCount, 1);
+        nodes = IntStream.range(0, nodeCount)
+                .mapToObj(index -> new NodeEntry(
+                        "n" + index, new Endpoint(ORGANIZATION, "127.0.0.1", ports.getFirstPort(index, 1)), false))
+                .toList();
+        ShardMap genesis = ShardMap.createGenesis(nodes, List.of(0), 2);
+        for (int index = 0; index < nodeCount; index++) {
+            try (ProductionEnvironment environment = createBuilder(index).build()) {
+                environment.runOnLoop(() -> RatisShardMapStore.initializeGenesis(environment.getStorage(), genesis));
+            }
+        }
+    }
+
+    void startNodes(int... indexes) {
+        for (int index : indexes) {
+            ProductionEnvironment environment = createBuilder(index)
+                    .setIdentity(authority.issue("n" + index))
+                    .trustOrganization(ORGANIZATION, authority.getCertificatePem())
+                    .build();
+            NodeEntry node = nodes.get(index);
+            var learnedVersion = new AtomicLong();
+            RatisShardMapStore store = environment.callOnLoop(
+                    () -> new RatisShardMapStore(environment, NETWORK_ID, node, getDataDirectory(index), SETTINGS));
+            environment.runOnLoop(() -> {
+                store.subscribe(map -> learnedVersion.set(map.version()));
+                store.start();
+            });
+            environment.listen(node.endpoint().host(), node.endpoint().port());
+            peers.put(index, new Peer(environment, store, learnedVersion));
+        }
+    }
+
+    void stopNodes(int... indexes) {
+        for (int index : indexes) {
+            Peer peer = peers.remove(index);
+            peer.store().close();
+            peer.environment().close();
+        }
+    }
+
+    Peer getPeer(int index) {
+        return peers.get(index);
+    }
+
+    Optional<Peer> findLeader() {
+        return peers.values().stream().filter(peer -> peer.store().isLeader()).findFirst();
+    }
+
+    /** Reads the map from whichever peer leads. */
+    ShardMap readMap() throws Exception {
+        var map = new AtomicReference<ShardMap>();
+        waitUntil("a leader answers a read", () -> {
+            if (findLeader().map(Peer::read).orElse(null) instanceof CallResult.Success<ShardMap>(ShardMap value)) {
+                map.set(value);
+            }
+            return map.get() != null;
+        });
+        return map.get();
+    }
+
+    /** Commits {@code count} new versions and returns the last one. */
+    long commitUpdates(int count) throws Exception {
+        ShardMap map = readMap();
+        long expectedVersion = map.version() + count;
+        while (map.version() < expectedVersion) {
+            ShardMap next = map.withNodes(map.nodes());
+            findLeader().ifPresent(leader -> leader.compareAndSet(next));
+            map = readMap();
+        }
+        return map.version();
+    }
+
+    void waitForVoters(int... indexes) throws Exception {
+        List<String> expected = IntStream.of(indexes)
+                .mapToObj(index -> getPeer(index).store().getPeerId())
+                .sorted()
+                .toList();
+        waitUntil(
+                "the voters are " + expected,
+                () -> IntStream.of(indexes)
+                        .allMatch(index -> getPeer(index).store().listVoterIds().equals(expected)));
+        commitUpdates(1);
+    }
+
+    Path getDataDirectory(int index) {
+        return directory.resolve("n" + index);
+    }
+
+    void backUpDisk(int index) throws IOException {
+        Path source = getDataDirectory(index);
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, directory.resolve("backup").resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    void restoreDisk(int index) throws IOException {
+        Directories.deleteRecursively(getDataDirectory(index));
+        Files.move(directory.resolve("backup"), getDataDirectory(index));
+    }
+
+    void replaceDisk(int index) throws IOException {
+        Directories.deleteRecursively(getDataDirectory(index));
+        try (ProductionEnvironment environment = createBuilder(index).build()) {
+            environment.runOnLoop(
+                    () -> RatisShardMapStore.initializeJoining(environment.getStorage(), environment.getRandom()));
+        }
+    }
+
+    private EnvironmentBuilder createBuilder(int index) {
+        return ProductionEnvironment.builder("n" + index, NETWORK_ID).createDataDirectory(getDataDirectory(index));
+    }
+
+    @Override
+    public void close() throws IOException {
+        List.copyOf(peers.keySet()).forEach(this::stopNodes);
+        ports.close();
+    }
+}
