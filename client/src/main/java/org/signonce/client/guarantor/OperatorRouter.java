@@ -21,6 +21,7 @@ final class OperatorRouter {
 
     private final Environment environment;
     private final NetworkDirectory.Operator operator;
+    private final KnownLocks knownLocks;
     private @Nullable RoutingTable table;
     private List<Endpoint> tableEndpoints = List.of();
     /** The seeds and the nodes of the table. */
@@ -34,11 +35,16 @@ final class OperatorRouter {
                 "seed endpoint count", operator.seedEndpoints().size());
         this.environment = environment;
         this.operator = operator;
+        this.knownLocks = new KnownLocks(environment);
         this.knownEndpoints = operator.seedEndpoints();
     }
 
     PublicKey getOperatorKey() {
         return operator.key();
+    }
+
+    KnownLocks getKnownLocks() {
+        return knownLocks;
     }
 
     long getVersion() {

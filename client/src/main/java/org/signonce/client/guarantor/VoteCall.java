@@ -67,14 +67,15 @@ final class VoteCall {
     }
 
     private void send(Endpoint endpoint, List<Integer> indexes, int attempt) {
-        long routingVersion = router.getVersion();
-        VoteRequest request = new VoteRequest(
-                routingVersion, indexes.stream().map(payments::get).toList());
+
+        List<Payment> batch = indexes.stream().map(payments::get).toList();
+        VoteRequest request =
+                new VoteRequest(router.getVersion(), router.getKnownLocks().omitKnownProofs(batch));
         Duration timeout = Duration.ofMillis(Math.max(1, deadlineMillis - environment.getMonotonicMillis()));
         environment.getNetwork().call(endpoint, GuarantorMethods.VOTE, request, timeout, result -> {
             switch (result) {
                 case CallResult.Success<VoteResponse> success ->
-                    handleResponse(success.value(), indexes, routingVersion, attempt);
+                    handleResponse(request, success.value(), indexes, attempt);
                 case CallResult.Failure<VoteResponse> failure -> {
                     router.refresh();
                     boolean overloaded = failure.code() == ErrorCode.OVERLOADED;
@@ -84,16 +85,16 @@ final class VoteCall {
         });
     }
 
-    private void handleResponse(VoteResponse response, List<Integer> indexes, long routingVersion, int attempt) {
+    private void handleResponse(VoteRequest request, VoteResponse response, List<Integer> indexes, int attempt) {
         if (response.routingTable() != null) {
             router.update(response.routingTable());
         }
-        List<Hash> spendIds =
-                indexes.stream().map(index -> payments.get(index).id()).toList();
+        List<Hash> spendIds = request.payments().stream().map(Payment::id).toList();
         SignedRoot root = response.buildSignedRoot(networkId, router.getOperatorKey(), spendIds);
         List<VoteRefusal> refusals = response.refusals();
         List<VoteOutcome> outcomes = new ArrayList<>(indexes.size());
         List<Integer> retryIndexes = new ArrayList<>();
+        boolean retriesAtOnce = router.getVersion() > request.routingVersion();
         int refusalCount = 0;
         for (int position = 0; position < indexes.size(); position++) {
             int index = indexes.get(position);
@@ -101,6 +102,11 @@ final class VoteCall {
                 VoteRefusal refusal = refusals.get(refusalCount++);
                 if (refusal.code() == RefusalCode.WRONG_SHARD || refusal.code() == RefusalCode.UNAVAILABLE) {
                     retryIndexes.add(index);
+                } else if (refusal.code() == RefusalCode.PROOF_REQUIRED
+                        && !VoteRequest.hasProofs(request.payments().get(position))) {
+                    router.getKnownLocks().suspendOmission();
+                    retryIndexes.add(index);
+                    retriesAtOnce = true;
                 } else {
                     outcomes.add(new VoteOutcome.Refused(index, refusal.code(), refusal.conflictingSpendId()));
                 }
@@ -108,20 +114,23 @@ final class VoteCall {
                 outcomes.add(new VoteOutcome.Refused(index, RefusalCode.UNAVAILABLE, null));
             } else {
                 outcomes.add(new VoteOutcome.Voted(index, root.getVote(position - refusalCount)));
+                if (VoteRequest.hasProofs(request.payments().get(position))) {
+                    router.getKnownLocks().addLocks(payments.get(index));
+                }
             }
         }
         if (!outcomes.isEmpty()) {
             callback.accept(outcomes);
         }
         if (!retryIndexes.isEmpty()) {
-            retry(retryIndexes, router.getVersion() > routingVersion, attempt);
+            retry(retryIndexes, retriesAtOnce, attempt);
         }
     }
 
-    /** Follows a redirect at once; otherwise the shard is between two configurations, so the delay doubles. */
-    private void retry(List<Integer> indexes, boolean redirected, int attempt) {
-        long delayMillis = redirected ? 0 : FIRST_RETRY_DELAY_MILLIS << (attempt - 1);
-        if (!redirected) {
+    /** Without a redirect or a missing proof the shard is between two configurations, so the delay doubles. */
+    private void retry(List<Integer> indexes, boolean atOnce, int attempt) {
+        long delayMillis = atOnce ? 0 : FIRST_RETRY_DELAY_MILLIS << (attempt - 1);
+        if (!atOnce) {
             router.refresh();
         }
         if (attempt >= MAX_ATTEMPTS || environment.getMonotonicMillis() + delayMillis >= deadlineMillis) {

@@ -56,6 +56,11 @@ public final class LockState {
         return Math.max(recordEnd, intervals.getHighestEnd());
     }
 
+    /** Returns the time of the record with the highest offset, or 0 if there is none. */
+    long getLastRecordSeconds() {
+        return recordCount == 0 ? 0 : get(recordCount - 1, TIME);
+    }
+
     int getRecordCount() {
         return recordCount;
     }

@@ -127,6 +127,7 @@ public final class LockStore {
         switch (entry) {
             case LogEntry.Spends spends -> {
                 raiseFloor(spends.floorMillis());
+                table.prefetchLocks(spends.spends());
                 spends.spends().forEach(spend -> table.addSpend(spend, spends.timeSeconds()));
             }
             case LogEntry.Locks locks -> {

@@ -23,10 +23,15 @@ public final class LockTable {
 
     private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 18;
 
+    private static final SlotArray EMPTY_SLOTS = new SlotArray(0);
+
     private final LockSegment.Context context;
     private final Long2ObjectOpenHashMap<LockSegment> segmentsById = new Long2ObjectOpenHashMap<>();
     private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();
     private final LockState importedState = new LockState();
+    /** Keeps the compiler from removing the loads of {@link #prefetchLocks}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchChecksum;
 
     public LockTable(NetworkId networkId, long hashSeed) {
         context = new LockSegment.Context(networkId, hashSeed);
@@ -47,10 +52,43 @@ public final class LockTable {
         return slot == SlotArray.ABSENT ? null : segment.loadState(slot);
     }
 
+    public boolean containsLock(LockKey key) {
+        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        return segment != null && segment.getSlots().findSlot(key) != SlotArray.ABSENT;
+    }
+
+    /**
+     * Loads the first lock of each of {@code spends} into the CPU cache. A lookup is a chain of dependent cache misses;
+     * taking one link at a time for a whole batch lets the misses of different locks overlap.
+     */
+    public void prefetchLocks(List<SpendRecord> spends) {
+        int count = spends.size();
+        SlotArray[] arrays = new SlotArray[count];
+        int[] positions = new int[count];
+        for (int index = 0; index < count; index++) {
+            long partitionKey = spends.get(index).ranges().getFirst().lock().partitionKey();
+            LockSegment segment = segmentsById.get(partitionKey >>> SEGMENT_KEY_BITS);
+            arrays[index] = segment == null ? EMPTY_SLOTS : segment.getSlots();
+        }
+        for (int index = 0; index < count; index++) {
+            positions[index] = arrays[index].findFirstCandidate(
+                    spends.get(index).ranges().getFirst().lock());
+        }
+        for (int index = 0; index < count; index++) {
+            positions[index] = arrays[index].getValueOffset(Math.max(0, positions[index]));
+        }
+        for (int index = 0; index < count; index++) {
+            byte[] arena = arrays[index].getArena();
+            prefetchChecksum += positions[index] < arena.length ? arena[positions[index]] : 0;
+        }
+    }
+
     public void addSpend(SpendRecord spend, long timeSeconds) {
         for (SpendRecord.Range range : spend.ranges()) {
             getOrCreateSegment(range.lock()).update(range.lock(), range.fallbackTimeMillis(), state -> {
-                boolean added = state.addRecord(range.start(), range.end(), spend.spendId(), timeSeconds);
+                // A clock that is behind must not make the newest record look like the oldest.
+                long recordSeconds = Math.max(timeSeconds, state.getLastRecordSeconds());
+                boolean added = state.addRecord(range.start(), range.end(), spend.spendId(), recordSeconds);
                 return state.compact(timeSeconds) || added;
             });
         }

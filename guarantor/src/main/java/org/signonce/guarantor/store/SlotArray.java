@@ -70,6 +70,11 @@ final class SlotArray {
         return ABSENT;
     }
 
+    /** Returns the first slot that {@link #findSlot} would examine, or {@link #ABSENT}. */
+    int findFirstCandidate(LockKey key) {
+        return index[hash(key.idHigh(), key.idLow()) & (index.length - 1)] - 1;
+    }
+
     /** Adds an absent key with an empty value and returns its slot. */
     int addSlot(LockKey key) {
         int slot = freeSlots.isEmpty() ? slotLimit++ : freeSlots.popInt();

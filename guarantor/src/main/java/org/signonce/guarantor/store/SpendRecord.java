@@ -35,6 +35,10 @@ public record SpendRecord(Hash spendId, List<Range> ranges) implements Encodable
         }
     }
 
+    public SpendRecord {
+        Arguments.requirePositive("range count", ranges.size());
+    }
+
     public static SpendRecord of(Payment payment) {
         Spend spend = payment.spend();
         List<Range> ranges = new ArrayList<>(spend.inputs().size());

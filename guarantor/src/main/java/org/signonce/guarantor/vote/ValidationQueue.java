@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.runtime.Environment;
 
 /**
@@ -84,9 +86,30 @@ final class ValidationQueue {
                 }
             }
             runningBatchCount++;
-            environment.offload(
-                    () -> validator.validatePayments(payments), refusals -> finishBatch(requests, refusals));
+            environment.offload(() -> validatePayments(payments), refusals -> finishBatch(requests, refusals));
         }
+    }
+
+    /** Applies the shared rules. A payment without proofs is queued only if its locks are known to exist. */
+    private @Nullable RefusalCode[] validatePayments(List<Payment> payments) {
+        @Nullable RefusalCode[] refusals = new RefusalCode[payments.size()];
+        for (int index = 0; index < refusals.length; index++) {
+            Payment payment = payments.get(index);
+            refusals[index] = VoteRequest.hasProofs(payment) ? validator.checkLocks(payment) : checkKnownLocks(payment);
+        }
+        SpendValidator.checkOwnerSignatures(
+                payments.stream().map(Payment::signedSpend).toList(), refusals);
+        return refusals;
+    }
+
+    private @Nullable RefusalCode checkKnownLocks(Payment payment) {
+        Spend spend = payment.spend();
+        RefusalCode refusal = null;
+        for (int index = 0; index < spend.inputs().size() && refusal == null; index++) {
+            refusal = validator.checkLock(
+                    spend, spend.inputs().get(index), payment.locks().get(index).lock());
+        }
+        return refusal;
     }
 
     private Request takeNextRequest() {

@@ -62,6 +62,7 @@ public final class VoteService {
     /** A request in progress. A payment whose entry in {@code refusals} is null is still a candidate for a vote. */
     private record PendingRequest(
             VoteRequest request,
+            List<SpendRecord> spends,
             Responder<VoteResponse> responder,
             @Nullable VoteRefusal[] refusals) {
         int[] getCandidateIndexes() {
@@ -128,7 +129,8 @@ public final class VoteService {
 
     private void handleVote(Caller caller, VoteRequest request, Responder<VoteResponse> responder) {
         List<Payment> payments = request.payments();
-        PendingRequest pending = new PendingRequest(request, responder, new VoteRefusal[payments.size()]);
+        List<SpendRecord> spends = payments.stream().map(SpendRecord::of).toList();
+        PendingRequest pending = new PendingRequest(request, spends, responder, new VoteRefusal[payments.size()]);
         openRequestCount++;
         requestSpends.record(payments.size());
         ShardPrimary primary = findFirstPrimary(payments);
@@ -140,8 +142,9 @@ public final class VoteService {
             failRequest(pending);
             return;
         }
+        store.getTable().prefetchLocks(spends);
         for (int index = 0; index < payments.size(); index++) {
-            pending.refuse(index, checkAssignment(primary.getConfiguration(), payments.get(index)));
+            pending.refuse(index, checkAdmission(primary.getConfiguration(), payments.get(index), spends.get(index)));
         }
         int[] indexes = pending.getCandidateIndexes();
         List<Payment> candidates =
@@ -168,12 +171,16 @@ public final class VoteService {
         return null;
     }
 
-    private @Nullable RefusalCode checkAssignment(ShardConfiguration shard, Payment payment) {
+    private @Nullable RefusalCode checkAdmission(ShardConfiguration shard, Payment payment, SpendRecord spend) {
         if (!shard.range().contains(payment.spend().partitionKey())) {
             return RefusalCode.WRONG_SHARD;
         }
         if (foreignCommitteeIds.contains(payment.spend().committeeId())) {
             return RefusalCode.UNKNOWN_COMMITTEE;
+        }
+        if (!VoteRequest.hasProofs(payment)) {
+            // A reopened shard needs the height in the proof.
+            return shard.minLockHeight() == 0 && holdsAllLocks(spend) ? null : RefusalCode.PROOF_REQUIRED;
         }
         for (ProvenLock lock : payment.locks()) {
             if (lock.proof().header().header().height() < shard.minLockHeight()) {
@@ -181,6 +188,16 @@ public final class VoteService {
             }
         }
         return null;
+    }
+
+    /** A lock enters the table only with a spend whose proof a primary of this operator has verified. */
+    private boolean holdsAllLocks(SpendRecord spend) {
+        for (SpendRecord.Range range : spend.ranges()) {
+            if (!store.getTable().containsLock(range.lock())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void recordCandidates(PendingRequest pending, ShardPrimary primary) {
@@ -193,7 +210,7 @@ public final class VoteService {
         List<SpendRecord> spends = new ArrayList<>();
         for (int index : pending.getCandidateIndexes()) {
             Payment payment = pending.getPayment(index);
-            SpendRecord spend = SpendRecord.of(payment);
+            SpendRecord spend = pending.spends().get(index);
             pending.refusals()[index] = payment.getEarliestFallbackTimeMillis() < minFallbackTimeMillis
                     ? new VoteRefusal(index, RefusalCode.LOCK_EXPIRED, null)
                     : findConflict(index, spend);

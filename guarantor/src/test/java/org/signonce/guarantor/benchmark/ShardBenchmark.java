@@ -137,7 +137,7 @@ public final class ShardBenchmark {
                         sample.getLatencyMillis(1));
     }
 
-    private static Duration getProcessCpuTime() {
+    static Duration getProcessCpuTime() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 }

@@ -13,11 +13,14 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.member.NodeStatus;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
+import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
@@ -61,6 +64,61 @@ class VotingTest extends OperatorFixture {
         assertRefused(RefusalCode.INVALID_LOCK_PROOF, new Payment(payment.signedSpend(), List.of(unproven)));
 
         assertThat(getLockCount("n0")).isZero();
+    }
+
+    @Test
+    void sendsAProofOnlyUntilTheOperatorHasVotedForTheLock() {
+        List<Boolean> sentProofs = new ArrayList<>();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.hasMethod(GuarantorMethods.VOTE)) {
+                sentProofs.add(VoteRequest.hasProofs(
+                        message.decodeRequest(GuarantorMethods.VOTE).payments().getFirst()));
+            }
+        });
+
+        assertVoted(payment);
+        assertVoted(payments.createPayment(lock, 100, 10));
+
+        assertThat(sentProofs).containsExactly(true, false);
+    }
+
+    @Test
+    void checksAPaymentWithoutProofsAgainstAKnownLockAndItsTerms() {
+        assertThat(requestWithoutProofs(payment)).containsExactly(RefusalCode.PROOF_REQUIRED);
+        assertVoted(payment);
+        Lock enlargedLock = new Lock(
+                lock.provenLock().lock().terms(),
+                2_000_000,
+                lock.provenLock().lock().fundingId());
+        Payment oversized = payments.createPayment(lock, 1_500_000, 1);
+
+        assertThat(requestWithoutProofs(oversized)).containsExactly(RefusalCode.RANGE_OUT_OF_BOUNDS);
+        assertThat(requestWithoutProofs(new Payment(
+                        oversized.signedSpend(),
+                        List.of(new ProvenLock(enlargedLock, lock.provenLock().proof())))))
+                .containsExactly(RefusalCode.LOCK_MISMATCH);
+    }
+
+    private List<RefusalCode> requestWithoutProofs(Payment sent) {
+        VoteRequest request = new VoteRequest(0, List.of(VoteRequest.withoutProofs(sent)));
+        return call("n0", GuarantorMethods.VOTE, request).getOrThrow().refusals().stream()
+                .map(VoteRefusal::code)
+                .toList();
+    }
+
+    @Test
+    void keepsTheNewestRecordExactWhenTheClockStepsBack() {
+        assertVoted(IntStream.range(0, 16)
+                .mapToObj(index -> payments.createPayment(lock, index, 1))
+                .toList());
+        Payment newest = payments.createPayment(lock, 16, 1);
+        operator.getMachine("n0").setWallClockOffset(Duration.ofDays(-1));
+        assertVoted(newest);
+
+        simulation.runFor(Duration.ofSeconds(2));
+        moveShard("n1", "n2", "n3");
+
+        assertVoted(newest);
     }
 
     @Test

@@ -151,12 +151,14 @@ class WalletLifeCycleTest {
         Shop.Device copy = shop.restoreWallet(device.key, Shop.MANUAL);
         shop.await(copy.wallet.refresh());
         shop.simulation.getNetwork().isolate(List.of(device.machine.getEndpoint()));
-        assertThat(shop.await(device.wallet.send(device.key.getPublicKey(), 300)).isAccepted())
+        assertThat(shop.await(device.wallet.send(device.key.getPublicKey(), 300))
+                        .isAccepted())
                 .isFalse();
         copy.payAccepted(300);
         shop.simulation.getNetwork().heal();
 
-        assertThat(device.awaitBalance(balance -> balance.pending() == 0, Duration.ofSeconds(30)).spendable())
+        assertThat(device.awaitBalance(balance -> balance.pending() == 0, Duration.ofSeconds(30))
+                        .spendable())
                 .isEqualTo(700);
     }
 

@@ -1,31 +1,87 @@
 package org.signonce.protocol.api.guarantor;
 
+import java.util.Arrays;
 import java.util.List;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.BatchHeader;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockProof;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedHeader;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.Signature;
 
 /**
- * A batch of payments of one shard.
+ * A batch of payments of one shard. A payment may travel {@link #withoutProofs}: a guarantor that holds a record of each
+ * of its locks has verified their proofs before, and any other answers {@code PROOF_REQUIRED}.
  *
  * @param routingVersion the version of the caller's routing table, or 0 if it has none
  */
 public record VoteRequest(long routingVersion, List<Payment> payments) implements Encodable {
     public static final int MAX_PAYMENTS = 512;
 
+    /** Stands for a proof that is not sent. Its header is not confirmed, so it never passes verification. */
+    private static final LockProof OMITTED_PROOF = new LockProof(
+            MerkleTree.buildAbove(new NetworkId(Hash.ZERO), List.of(Hash.ZERO)).getPath(0),
+            new SignedHeader(
+                    new BatchHeader(0, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO),
+                    SignedHeader.Status.SEALED,
+                    new Signature(Hash.ZERO, Hash.ZERO)));
+
     public VoteRequest {
         payments = List.copyOf(payments);
         Arguments.requireInRange("payment count", payments.size(), 1, MAX_PAYMENTS);
     }
 
+    /** Returns {@code payment} in the form that is sent without its lock proofs. */
+    public static Payment withoutProofs(Payment payment) {
+        ProvenLock[] locks = new ProvenLock[payment.locks().size()];
+        Arrays.setAll(locks, index -> new ProvenLock(payment.locks().get(index).lock(), OMITTED_PROOF));
+        return new Payment(payment.signedSpend(), List.of(locks));
+    }
+
+    public static boolean hasProofs(Payment payment) {
+        return !payment.locks().getFirst().proof().equals(OMITTED_PROOF);
+    }
+
     public static VoteRequest readFrom(ByteReader reader) {
-        return new VoteRequest(reader.readVarint(), reader.readList("payment count", MAX_PAYMENTS, Payment::readFrom));
+        return new VoteRequest(
+                reader.readVarint(), reader.readList("payment count", MAX_PAYMENTS, VoteRequest::readPayment));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarint(routingVersion).writeList(payments);
+        writer.writeVarint(routingVersion).writeList(payments, VoteRequest::writePayment);
+    }
+
+    private static Payment readPayment(ByteReader reader) {
+        if (reader.readBoolean()) {
+            Payment payment = Payment.readFrom(reader);
+            if (!hasProofs(payment)) {
+                throw new DecodeException("a payment that is flagged as having proofs has an empty one");
+            }
+            return payment;
+        }
+        SignedSpend signedSpend = SignedSpend.readFrom(reader);
+        ProvenLock[] locks = new ProvenLock[signedSpend.spend().inputs().size()];
+        Arrays.setAll(locks, _ -> new ProvenLock(Lock.readFrom(reader), OMITTED_PROOF));
+        return new Payment(signedSpend, List.of(locks));
+    }
+
+    private static void writePayment(ByteWriter writer, Payment payment) {
+        if (hasProofs(payment)) {
+            writer.writeBoolean(true).write(payment);
+        } else {
+            writer.writeBoolean(false).write(payment.signedSpend());
+            payment.locks().forEach(provenLock -> writer.write(provenLock.lock()));
+        }
     }
 }
