@@ -156,8 +156,32 @@ class WalletSystemTest {
 
         assertThat(getSpendable(runWalletCommand("fund", alice, "--issue", "--amount", 5_000)))
                 .isEqualTo(5_000);
-        assertThat(getSpendable(runWalletCommand("pay", alice, "--amount", 280, "--timeout-ms", 20_000)))
-                .isEqualTo(4_720);
+        String merchant = runCommand(
+                        "merchant", "create", "--cluster", cluster, "--key-file", root.resolve("merchant.key"))
+                .requireSuccess()
+                .stdout()
+                .strip();
+        Path apiKey = root.resolve("terminal.key");
+        runCommand(
+                        "merchant",
+                        "api-key",
+                        "--cluster",
+                        cluster,
+                        "--merchant",
+                        merchant,
+                        "--terminal",
+                        9,
+                        "--write",
+                        apiKey)
+                .requireSuccess();
+        JsonNode paid =
+                runWalletCommand("pay", alice, "--amount", 280, "--api-key-file", apiKey, "--timeout-ms", 20_000);
+        assertThat(getSpendable(paid)).isEqualTo(4_720);
+        ClusterExtension.waitUntil(
+                "the merchant is paid",
+                () -> runCommand("merchant", "balance", "--cluster", cluster, "--merchant", merchant)
+                        .stdout()
+                        .startsWith("balance 280"));
         CommandResult overdrawn = runCommand("wallet", "pay", "-w", alice, "--amount", 4_721, "-o", "json");
         assertThat(overdrawn.exitCode()).isEqualTo(ExitCode.REFUSED);
         assertThat(overdrawn.stderr()).contains("insufficient_funds");

@@ -6,7 +6,7 @@ import org.signonce.protocol.Arguments;
  * The settings of a watchtower.
  *
  * @param retentionMillis how long a vote stays in the index at least; the ledger covers older certificates
- * @param maxIndexBytes the memory for votes, about 350 bytes each; a source that has used its share is refused
+ * @param maxIndexBytes the memory for votes, about 300 bytes per spend; a source that has used its share is refused
  * @param maxEvidencePerOperator bounds the feed; further equivocations of a convicted operator are not stored
  */
 public record WatchtowerConfig(long retentionMillis, long maxIndexBytes, int maxEvidencePerOperator) {
