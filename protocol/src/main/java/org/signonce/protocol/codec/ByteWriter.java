@@ -15,6 +15,10 @@ public final class ByteWriter {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_VARINT_BYTES = 9;
 
+    private static final int MAX_REUSED_BYTES = 1 << 20;
+    /** Each thread's spare writer. It is absent while in use, so an encoder may call {@link #encode} itself. */
+    private static final ThreadLocal<@Nullable ByteWriter> SPARE_WRITER = new ThreadLocal<>();
+
     private byte[] buffer;
     private int size;
 
@@ -24,6 +28,18 @@ public final class ByteWriter {
 
     public ByteWriter(int initialCapacity) {
         buffer = new byte[initialCapacity];
+    }
+
+    /** Encodes {@code value} in a reused buffer, so that a large message is allocated once and not at every doubling. */
+    static <T> byte[] encode(BiConsumer<ByteWriter, T> valueWriter, T value) {
+        ByteWriter spare = SPARE_WRITER.get();
+        ByteWriter writer = spare == null ? new ByteWriter() : spare.reset();
+        SPARE_WRITER.set(null);
+        valueWriter.accept(writer, value);
+        if (writer.buffer.length <= MAX_REUSED_BYTES) {
+            SPARE_WRITER.set(writer);
+        }
+        return writer.toByteArray();
     }
 
     /** Writes the low 8 bits of {@code value}. */

@@ -26,9 +26,7 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
     }
 
     public byte[] encode(T value) {
-        ByteWriter output = new ByteWriter();
-        write(output, value);
-        return output.toByteArray();
+        return ByteWriter.encode(writer, value);
     }
 
     /** Decodes all of {@code bytes}; throws only {@link DecodeException}. */

@@ -5,6 +5,6 @@ public interface Encodable {
     void writeTo(ByteWriter writer);
 
     default byte[] encode() {
-        return new ByteWriter().write(this).toByteArray();
+        return ByteWriter.encode(ByteWriter::write, this);
     }
 }
