@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
@@ -36,6 +37,8 @@ final class ScriptedGuarantor {
     final Endpoint endpoint;
     Behaviour behaviour = Behaviour.HONEST;
     Duration delay = Duration.ZERO;
+    /** Drawn for each request and added to {@code delay}. */
+    Supplier<Duration> randomDelay = () -> Duration.ZERO;
     /** Requests wait in one queue, and each payment occupies it for this long. */
     Duration serviceTime = Duration.ZERO;
     /** Each request also occupies the queue for this long, as an fsync would. */
@@ -76,7 +79,9 @@ final class ScriptedGuarantor {
             long nowNanos = environment.getMonotonicNanos();
             busyUntilNanos =
                     Math.max(busyUntilNanos, nowNanos) + requestTime.toNanos() + serviceTime.toNanos() * spends.size();
-            environment.schedule(delay.plusNanos(busyUntilNanos - nowNanos), () -> responder.respond(response));
+            environment.schedule(
+                    delay.plus(randomDelay.get()).plusNanos(busyUntilNanos - nowNanos),
+                    () -> responder.respond(response));
         }
     }
 

@@ -18,31 +18,44 @@ final class OperatorSelector {
     private static final int MAX_OUTSTANDING_PAYMENTS = 16_384;
 
     private static final double LATENCY_GAIN = 0.125;
-    private static final double DEVIATION_GAIN = 0.25;
-    private static final double DEVIATION_FACTOR = 4;
+    private static final double FAILURE_GAIN = 0.25;
+    /**
+     * The hedge delay grows by the first factor after a later answer and shrinks by the second after an earlier one. It
+     * settles where 2% of the answers are later, and unlike a mean deviation it ignores how late they are.
+     */
+    private static final double HEDGE_DELAY_GROWTH = 1.16;
+
+    private static final double HEDGE_DELAY_DECAY = 0.997;
 
     private final Environment environment;
     private final ReceiverOptions options;
     private final Map<PublicKey, Statistics> statisticsByOperator = new HashMap<>();
 
     /** The moving averages of one operator. */
-    static final class Statistics {
+    final class Statistics {
         private double latencyMillis;
-        private double deviationMillis;
+        private double hedgeDelayMillis = options.minHedgeDelayMillis();
         private double failureRatio;
         private long nextProbeMillis = Long.MIN_VALUE;
         private int outstandingPaymentCount;
+
+        void recordAnswer(double sampleMillis) {
+            recordLatency(sampleMillis);
+            hedgeDelayMillis = Math.clamp(
+                    hedgeDelayMillis * (sampleMillis > hedgeDelayMillis ? HEDGE_DELAY_GROWTH : HEDGE_DELAY_DECAY),
+                    options.minHedgeDelayMillis(),
+                    options.maxHedgeDelayMillis());
+        }
 
         void recordLatency(double sampleMillis) {
             // The cap lets an operator regain its rank soon after an outage.
             double errorMillis = Math.min(sampleMillis, FAILURE_PENALTY_MILLIS * 2) - latencyMillis;
             latencyMillis += LATENCY_GAIN * errorMillis;
-            deviationMillis += DEVIATION_GAIN * (Math.abs(errorMillis) - deviationMillis);
         }
 
         /** Records the share of a round's payments for which the operator failed, or refused a certified spend. */
         void recordFailureRatio(double sampleRatio) {
-            failureRatio += DEVIATION_GAIN * (sampleRatio - failureRatio);
+            failureRatio += FAILURE_GAIN * (sampleRatio - failureRatio);
         }
 
         void addOutstandingPayments(int count) {
@@ -91,8 +104,6 @@ final class OperatorSelector {
 
     /** Returns how long to wait for {@code operator} before asking others. */
     long getHedgeDelayMillis(PublicKey operator) {
-        Statistics statistics = getStatistics(operator);
-        long expectedMillis = Math.round(statistics.latencyMillis + DEVIATION_FACTOR * statistics.deviationMillis);
-        return Math.clamp(expectedMillis, options.minHedgeDelayMillis(), options.maxHedgeDelayMillis());
+        return Math.round(getStatistics(operator).hedgeDelayMillis);
     }
 }

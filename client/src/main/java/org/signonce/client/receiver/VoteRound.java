@@ -166,7 +166,7 @@ final class VoteRound<T extends CertificateRequest> {
             }
         }
         if (hasVote) {
-            statistics.recordLatency((context.environment.getMonotonicNanos() - askedNanos) / 1e6);
+            statistics.recordAnswer((context.environment.getMonotonicNanos() - askedNanos) / 1e6);
         }
         advance(answered);
     }
