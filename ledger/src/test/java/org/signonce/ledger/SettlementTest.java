@@ -59,7 +59,7 @@ class SettlementTest {
 
     @Test
     void gapsBeyondTheRangeLimitStaySpendableExactlyOnce() {
-        int spendCount = 2 * LockStatus.MAX_SPENT_RANGES;
+        int spendCount = LockStatus.MAX_SPENT_RANGES + 100;
         ledger.submit(IntStream.range(0, spendCount)
                 .mapToObj(index -> ledger.certify(ledger.createSpend(lock, 3L * index, 1, merchant)))
                 .toList());

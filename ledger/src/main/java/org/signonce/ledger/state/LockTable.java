@@ -17,7 +17,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
 /**
- * The locks of one partition. A live lock takes one row of 18 words and a slot in each of two indexes; a lock that is
+ * The locks of one partition. A live lock takes one row of 17 words and a slot in each of two indexes; a lock that is
  * fully spent or reclaimed moves to the history index and frees them.
  */
 final class LockTable {
@@ -31,15 +31,14 @@ final class LockTable {
 
     // Columns of states.
     private static final int SPENT_PREFIX = 0;
-    private static final int CHAIN_POINTER_AND_LENGTH = 1;
-    private static final int CHAIN_START = 2;
-    private static final int CHAIN_END = 3;
-    private static final int SPINE_POINTER = 4;
-    private static final int HEIGHT_AND_FLAGS = 5;
+    private static final int LEAF_POINTER_AND_COUNT = 1;
+    private static final int LEAF_START = 2;
+    private static final int ROOT_POINTER = 3;
+    private static final int HEIGHT_AND_FLAGS = 4;
     /** The previous and next lock of the same owner; in a free row, the next free row. */
-    private static final int LINKS = 6;
+    private static final int LINKS = 5;
 
-    private static final int STATE_COLUMNS = 7;
+    private static final int STATE_COLUMNS = 6;
 
     private static final int LIVE = 1;
     private static final int RECLAIM_QUEUED = 2;
@@ -131,7 +130,7 @@ final class LockTable {
 
     LockEntry getEntry(int row) {
         long committeeAndLeaf = definitions.get(row, COMMITTEE_AND_LEAF);
-        long chain = states.get(row, CHAIN_POINTER_AND_LENGTH);
+        long lastLeaf = states.get(row, LEAF_POINTER_AND_COUNT);
         return new LockEntry(
                 row,
                 new LockTerms(
@@ -143,11 +142,8 @@ final class LockTable {
                 (int) committeeAndLeaf,
                 getSpentCoins(row),
                 new SpendHistory.Cursor(
-                        chain >>> 8,
-                        (int) (chain & 0xff),
-                        states.get(row, CHAIN_START),
-                        states.get(row, CHAIN_END),
-                        states.get(row, SPINE_POINTER)),
+                        new SpendHistory.Subtree(states.get(row, LEAF_START), lastLeaf >>> 8, (int) (lastLeaf & 0xff)),
+                        states.get(row, ROOT_POINTER)),
                 isReclaimQueued(row) ? LockStatus.State.RECLAIM_QUEUED : LockStatus.State.OPEN,
                 hasFlag(row, HAS_SPEND_NOTES));
     }
@@ -165,10 +161,10 @@ final class LockTable {
             fragmentedCoins.put(row, spentCoins);
             states.set(row, SPENT_PREFIX, FRAGMENTED);
         }
-        states.set(row, CHAIN_POINTER_AND_LENGTH, cursor.chainPointer() << 8 | cursor.chainLength());
-        states.set(row, CHAIN_START, cursor.start());
-        states.set(row, CHAIN_END, cursor.end());
-        states.set(row, SPINE_POINTER, cursor.spinePointer());
+        SpendHistory.Subtree lastLeaf = cursor.lastLeaf();
+        states.set(row, LEAF_POINTER_AND_COUNT, lastLeaf.pointer() << 8 | lastLeaf.rangeCount());
+        states.set(row, LEAF_START, lastLeaf.start());
+        states.set(row, ROOT_POINTER, cursor.rootPointer());
         unspentTotal -= input.amount();
         if (states.get(row, SPENT_PREFIX) == entry.amount()) {
             close(getEntry(row), LockStatus.State.FULLY_SPENT);

@@ -83,7 +83,8 @@ final class SpendBook {
             LockEntry lock = inputLocks.get(index);
             SpendHistory.SpentRange record = new SpendHistory.SpentRange(
                     spend.id(), input.offset(), input.amount(), decision, logPosition, bundleIndex);
-            locks.spend(lock, input, spendHistory.append(lock.historyCursor(), record));
+            boolean isRightmost = input.offset() >= lock.spentCoins().ranges().getHighestEnd();
+            locks.spend(lock, input, spendHistory.add(lock.historyCursor(), record, isRightmost));
         }
     }
 

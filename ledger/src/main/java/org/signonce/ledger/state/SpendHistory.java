@@ -1,7 +1,10 @@
 package org.signonce.ledger.state;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
@@ -16,52 +19,66 @@ import org.signonce.protocol.crypto.NetworkId;
  * Finds, on disk, the settled spends that consumed a range of a lock. Memory holds only a fixed-size {@link Cursor} per
  * lock.
  *
- * <p>A lock's records form chains of {@link #CHAIN_LENGTH}, linked from newest to oldest. Full chains are the leaves of
- * an append-only interval tree, of which the cursor holds the right spine. Wallets spend from left to right, so the
- * spans barely overlap and a lookup reads a logarithmic number of blobs, even for a lock with millions of spends.
+ * <p>Each lock has a copy-on-write B+ tree of its spent ranges, keyed by offset. A leaf is a chain of blobs from newest
+ * to oldest, so adding to it reads nothing. The rightmost leaf is in the cursor instead of the tree: a wallet that spends
+ * from left to right touches the tree once per full leaf, and any other order costs logarithmic time.
  */
 final class SpendHistory {
-    private static final int CHAIN_LENGTH = 32;
-    private static final int FANOUT = 8;
+    private static final int LEAF_CAPACITY = 16;
+    private static final int NODE_CAPACITY = 16;
 
     /** One input of a settled spend, and the certificate's location in the log. */
-    record SpentRange(Hash spendId, long offset, long amount, Decision decision, long logPosition, int bundleIndex) {}
+    record SpentRange(Hash spendId, long offset, long amount, Decision decision, long logPosition, int bundleIndex)
+            implements Encodable {
+        static SpentRange readFrom(ByteReader reader) {
+            return new SpentRange(
+                    Hash.readFrom(reader),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    Decision.readFrom(reader),
+                    reader.readVarint(),
+                    SnapshotParts.readInt(reader));
+        }
 
-    /**
-     * The end of one lock's history.
-     *
-     * @param start with {@code end}, bounds the coins of the newest chain
-     * @param spinePointer the list of spans that covers all earlier chains
-     */
-    record Cursor(long chainPointer, int chainLength, long start, long end, long spinePointer) implements Encodable {
-        static Cursor readFrom(ByteReader reader) {
-            return new Cursor(
-                    reader.readVarint(),
-                    reader.readByte(),
-                    reader.readVarint(),
-                    reader.readVarint(),
-                    reader.readVarint());
+        long end() {
+            return offset + amount;
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeVarint(chainPointer)
-                    .writeByte(chainLength)
-                    .writeVarint(start)
-                    .writeVarint(end)
-                    .writeVarint(spinePointer);
+            writer.write(spendId).writeVarint(offset).writeVarint(amount).write(decision);
+            writer.writeVarint(logPosition).writeVarint(bundleIndex);
         }
     }
 
-    /** A subtree whose records lie in {@code [start, end)}: a chain at level 0, otherwise a list of spans. */
-    private record Span(int level, long pointer, long start, long end) implements Encodable {
-        static Span readFrom(ByteReader reader) {
-            return new Span(reader.readByte(), reader.readVarint(), reader.readVarint(), reader.readVarint());
+    /**
+     * A leaf or an inner node.
+     *
+     * @param start the lowest offset in the subtree, or 0 for the leftmost subtree
+     * @param rangeCount the ranges in a leaf; {@link #INNER} for an inner node
+     */
+    record Subtree(long start, long pointer, int rangeCount) implements Encodable {
+        private static final int INNER = 255;
+
+        static Subtree readFrom(ByteReader reader) {
+            return new Subtree(reader.readVarint(), reader.readVarint(), reader.readByte());
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(level).writeVarint(pointer).writeVarint(start).writeVarint(end);
+            writer.writeVarint(start).writeVarint(pointer).writeByte(rangeCount);
+        }
+    }
+
+    /** @param rootPointer the inner node above all leaves but {@code lastLeaf}, or the null pointer */
+    record Cursor(Subtree lastLeaf, long rootPointer) implements Encodable {
+        static Cursor readFrom(ByteReader reader) {
+            return new Cursor(Subtree.readFrom(reader), reader.readVarint());
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.write(lastLeaf).writeVarint(rootPointer);
         }
     }
 
@@ -74,86 +91,133 @@ final class SpendHistory {
         this.history = history;
     }
 
-    Cursor append(Cursor cursor, SpentRange record) {
-        long end = record.offset() + record.amount();
-        if (cursor.chainLength() == 0 || cursor.chainLength() == CHAIN_LENGTH) {
-            long spinePointer = cursor.chainLength() == 0 ? HistoryFile.NULL_POINTER : extendSpine(cursor);
-            return new Cursor(writeRecord(HistoryFile.NULL_POINTER, record), 1, record.offset(), end, spinePointer);
+    /**
+     * Adds a range that overlaps no earlier one.
+     *
+     * @param isRightmost whether the range lies above all earlier ones
+     */
+    Cursor add(Cursor cursor, SpentRange range, boolean isRightmost) {
+        Subtree lastLeaf = cursor.lastLeaf();
+        if (range.offset() < lastLeaf.start()) {
+            return new Cursor(
+                    lastLeaf, replaceLeaf(cursor.rootPointer(), range.offset(), leaf -> addToLeaf(leaf, range)));
         }
+        List<Subtree> leaves = isRightmost && lastLeaf.rangeCount() == LEAF_CAPACITY
+                ? List.of(lastLeaf, writeLeaf(range.offset(), List.of(range)))
+                : addToLeaf(lastLeaf, range);
         return new Cursor(
-                writeRecord(cursor.chainPointer(), record),
-                cursor.chainLength() + 1,
-                Math.min(cursor.start(), record.offset()),
-                Math.max(cursor.end(), end),
-                cursor.spinePointer());
+                leaves.getLast(),
+                leaves.size() == 1 ? cursor.rootPointer() : appendLeaf(cursor.rootPointer(), leaves.getFirst()));
     }
 
-    /** Returns up to {@code maxCount} records that overlap {@code input}, newest first. */
+    /** Returns up to {@code maxCount} ranges that overlap {@code input}. */
     List<SpentRange> findOverlaps(Cursor cursor, Input input, int maxCount) {
         List<SpentRange> found = new ArrayList<>();
-        searchSpan(new Span(0, cursor.chainPointer(), cursor.start(), cursor.end()), input, maxCount, found);
-        searchSpan(new Span(1, cursor.spinePointer(), 0, Long.MAX_VALUE), input, maxCount, found);
+        searchSubtrees(
+                List.of(new Subtree(0, cursor.rootPointer(), Subtree.INNER), cursor.lastLeaf()),
+                input,
+                maxCount,
+                found);
         return found;
     }
 
-    private void searchSpan(Span span, Input input, int maxCount, List<SpentRange> found) {
-        if (found.size() == maxCount || span.end() <= input.offset() || input.end() <= span.start()) {
-            return;
-        }
-        if (span.level() > 0) {
-            readSpans(span.pointer()).reversed().forEach(child -> searchSpan(child, input, maxCount, found));
-            return;
-        }
-        long pointer = span.pointer();
-        while (pointer != HistoryFile.NULL_POINTER && found.size() < maxCount) {
-            ByteReader reader = new ByteReader(networkId, history.read(pointer));
-            pointer = reader.readVarint();
-            SpentRange record = new SpentRange(
-                    Hash.readFrom(reader),
-                    reader.readVarint(),
-                    reader.readVarint(),
-                    Decision.readFrom(reader),
-                    reader.readVarint(),
-                    SnapshotParts.readInt(reader));
-            if (record.offset() < input.end() && input.offset() < record.offset() + record.amount()) {
-                found.add(record);
+    private void searchSubtrees(List<Subtree> subtrees, Input input, int maxCount, List<SpentRange> found) {
+        for (int index = findChildIndex(subtrees, input.end() - 1); index >= 0 && found.size() < maxCount; index--) {
+            Subtree subtree = subtrees.get(index);
+            if (subtree.rangeCount() == Subtree.INNER) {
+                searchSubtrees(readChildren(subtree.pointer()), input, maxCount, found);
+            } else {
+                visitLeaf(subtree, range -> {
+                    if (range.offset() < input.end() && input.offset() < range.end()) {
+                        found.add(range);
+                    }
+                    return found.size() < maxCount;
+                });
+            }
+            if (subtree.start() <= input.offset()) {
+                return;
             }
         }
     }
 
-    private long writeRecord(long previousPointer, SpentRange record) {
-        scratch.reset().writeVarint(previousPointer).write(record.spendId());
-        scratch.writeVarint(record.offset()).writeVarint(record.amount()).write(record.decision());
-        return history.append(scratch.writeVarint(record.logPosition())
-                .writeVarint(record.bundleIndex())
-                .toByteArray());
-    }
-
-    /** Adds the cursor's chain to its spine, and folds each full run of one level into a span of the next level. */
-    private long extendSpine(Cursor cursor) {
-        List<Span> spine = new ArrayList<>(readSpans(cursor.spinePointer()));
-        spine.add(new Span(0, cursor.chainPointer(), cursor.start(), cursor.end()));
-        while (spine.size() >= FANOUT
-                && spine.get(spine.size() - FANOUT).level() == spine.getLast().level()) {
-            List<Span> children = spine.subList(spine.size() - FANOUT, spine.size());
-            Span parent = new Span(
-                    children.getFirst().level() + 1,
-                    writeSpans(children),
-                    children.stream().mapToLong(Span::start).min().orElseThrow(),
-                    children.stream().mapToLong(Span::end).max().orElseThrow());
-            children.clear();
-            spine.add(parent);
+    /** Returns the leaf with {@code range} added, or its two halves if it was full. */
+    private List<Subtree> addToLeaf(Subtree leaf, SpentRange range) {
+        if (leaf.rangeCount() < LEAF_CAPACITY) {
+            long pointer = history.append(
+                    scratch.reset().writeVarint(leaf.pointer()).write(range).toByteArray());
+            return List.of(new Subtree(leaf.start(), pointer, leaf.rangeCount() + 1));
         }
-        return writeSpans(spine);
+        List<SpentRange> ranges = new ArrayList<>(List.of(range));
+        visitLeaf(leaf, ranges::add);
+        ranges.sort(Comparator.comparingLong(SpentRange::offset));
+        List<SpentRange> upperHalf = ranges.subList(ranges.size() / 2, ranges.size());
+        return List.of(
+                writeLeaf(leaf.start(), ranges.subList(0, ranges.size() / 2)),
+                writeLeaf(upperHalf.getFirst().offset(), upperHalf));
     }
 
-    private List<Span> readSpans(long pointer) {
-        return pointer == HistoryFile.NULL_POINTER
-                ? List.of()
-                : SnapshotParts.readAll(new ByteReader(networkId, history.read(pointer)), Span::readFrom);
+    private long appendLeaf(long rootPointer, Subtree leaf) {
+        return rootPointer == HistoryFile.NULL_POINTER
+                ? writeNode(List.of(leaf)).pointer()
+                : replaceLeaf(rootPointer, leaf.start(), predecessor -> List.of(predecessor, leaf));
     }
 
-    private long writeSpans(List<Span> spans) {
-        return history.append(scratch.reset().writeList(spans).toByteArray());
+    /** Replaces the leaf that covers {@code offset} by one or two leaves, and returns the new root. */
+    private long replaceLeaf(long rootPointer, long offset, Function<Subtree, List<Subtree>> replacement) {
+        List<Subtree> roots = copyPath(new Subtree(0, rootPointer, Subtree.INNER), offset, replacement);
+        return (roots.size() == 1 ? roots.getFirst() : writeNode(roots)).pointer();
+    }
+
+    private List<Subtree> copyPath(Subtree subtree, long offset, Function<Subtree, List<Subtree>> replacement) {
+        if (subtree.rangeCount() != Subtree.INNER) {
+            return replacement.apply(subtree);
+        }
+        List<Subtree> children = new ArrayList<>(readChildren(subtree.pointer()));
+        int index = findChildIndex(children, offset);
+        children.addAll(index, copyPath(children.remove(index), offset, replacement));
+        int middle = children.size() / 2;
+        return children.size() <= NODE_CAPACITY
+                ? List.of(writeNode(children))
+                : List.of(writeNode(children.subList(0, middle)), writeNode(children.subList(middle, children.size())));
+    }
+
+    /** Returns the index of the last subtree that starts at or below {@code offset}, or -1. */
+    private static int findChildIndex(List<Subtree> subtrees, long offset) {
+        int index = subtrees.size() - 1;
+        while (index >= 0 && subtrees.get(index).start() > offset) {
+            index--;
+        }
+        return index;
+    }
+
+    /** Passes the leaf's ranges to {@code visitor}, newest blob first, until it returns false. */
+    private void visitLeaf(Subtree leaf, Predicate<SpentRange> visitor) {
+        long pointer = leaf.pointer();
+        while (pointer != HistoryFile.NULL_POINTER) {
+            ByteReader reader = new ByteReader(networkId, history.read(pointer));
+            pointer = reader.readVarint();
+            while (reader.getRemaining() > 0) {
+                if (!visitor.test(SpentRange.readFrom(reader))) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private List<Subtree> readChildren(long pointer) {
+        return SnapshotParts.readAll(new ByteReader(networkId, history.read(pointer)), Subtree::readFrom);
+    }
+
+    private Subtree writeLeaf(long start, List<SpentRange> ranges) {
+        scratch.reset().writeVarint(HistoryFile.NULL_POINTER);
+        ranges.forEach(scratch::write);
+        return new Subtree(start, history.append(scratch.toByteArray()), ranges.size());
+    }
+
+    private Subtree writeNode(List<Subtree> children) {
+        return new Subtree(
+                children.getFirst().start(),
+                history.append(scratch.reset().writeList(children).toByteArray()),
+                Subtree.INNER);
     }
 }

@@ -21,7 +21,7 @@ import org.signonce.protocol.codec.Encodable;
  */
 public record LockStatus(Lock lock, @Nullable LockProof proof, IntervalSet spentRanges, State state, long spentAmount)
         implements Encodable {
-    public static final int MAX_SPENT_RANGES = 256;
+    public static final int MAX_SPENT_RANGES = 1024;
     /** The encoding is the index in {@link #STATES}. */
     public enum State {
         OPEN,
