@@ -15,8 +15,9 @@ import org.signonce.protocol.Committee;
  *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
  * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
  * @param maxHedgeDelayMillis the longest such wait
- * @param maxPaymentsInFlight the upper bound of the adaptive limit on undecided payments
- * @param targetLatencyMillis the latency above which that limit applies
+ * @param minPaymentsInFlight the lower bound of a committee's adaptive limit on undecided payments
+ * @param maxPaymentsInFlight the limit on undecided payments of all committees
+ * @param targetLatencyMillis the latency above which the adaptive limit applies
  * @param extraVoteAmount the amount from which {@code extraVotes} applies
  * @param extraVotes the number of votes beyond the threshold that such a payment requires
  * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
@@ -29,6 +30,7 @@ public record GatewayConfig(
         boolean askAllGuarantors,
         int minHedgeDelayMillis,
         int maxHedgeDelayMillis,
+        int minPaymentsInFlight,
         int maxPaymentsInFlight,
         int targetLatencyMillis,
         long extraVoteAmount,
@@ -36,7 +38,7 @@ public record GatewayConfig(
         int takeoverDelayMillis,
         long maxOutboxBytes) {
     public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(512, 5_000, 25, false, 15, 80, 16_384, 100, 0, 0, 1_000, 16L << 30);
+            new GatewayConfig(512, 5_000, 25, false, 15, 80, 256, 16_384, 100, 0, 0, 1_000, 16L << 30);
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);
@@ -44,7 +46,8 @@ public record GatewayConfig(
         Arguments.requirePositive("reply_linger_millis", replyLingerMillis);
         Arguments.requirePositive("min_hedge_delay_millis", minHedgeDelayMillis);
         Arguments.requireInRange("max_hedge_delay_millis", maxHedgeDelayMillis, minHedgeDelayMillis, 60_000);
-        Arguments.requirePositive("max_payments_in_flight", maxPaymentsInFlight);
+        Arguments.requirePositive("min_payments_in_flight", minPaymentsInFlight);
+        Arguments.requireInRange("max_payments_in_flight", maxPaymentsInFlight, minPaymentsInFlight, Integer.MAX_VALUE);
         Arguments.requirePositive("target_latency_millis", targetLatencyMillis);
         Arguments.requireNonNegative("extra_vote_amount", extraVoteAmount);
         Arguments.requireInRange("extra_votes", extraVotes, 0, Committee.MAX_SIZE);

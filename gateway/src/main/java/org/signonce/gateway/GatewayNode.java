@@ -94,8 +94,8 @@ public final class GatewayNode implements Node {
         Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, peers);
         Outbox completionOutbox = new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, peers);
         CertificateStore certificates = new CertificateStore(directory, certificateOutbox, receiver.getTimeBound());
-        SpendCompleter completer = new SpendCompleter(
-                environment, networkId, receiver, ledger, certificates, completionOutbox, admission::isCongested);
+        SpendCompleter completer =
+                new SpendCompleter(environment, networkId, receiver, ledger, certificates, completionOutbox, admission);
         PaymentService payments =
                 new PaymentService(environment, config, authorizer, admission, receiver, certificates);
         SettlementService settlements = new SettlementService(

@@ -1,5 +1,7 @@
 package org.signonce.gateway.payment;
 
+import org.signonce.gateway.GatewayConfig;
+
 /**
  * A limit on concurrent payments that bounds their latency, wherever the bottleneck is.
  *
@@ -11,19 +13,24 @@ package org.signonce.gateway.payment;
 final class AdaptiveLimit {
     private static final long WINDOW_MILLIS = 100;
     private static final long LIMITING_MEMORY_MILLIS = 500;
-    private static final int MIN_LIMIT = 64;
+
     /** The target is at least this part of the clients' timeouts, so clients that wait long are not refused early. */
     private static final int TIMEOUT_DIVISOR = 20;
     /** The allowed latency, as a multiple of the target. */
-    private static final double ALLOWED_FACTOR = 1.8;
+    private static final double ALLOWED_FACTOR = 2.1;
+    /** Above this multiple of the target, the peak overstates the capacity. */
+    private static final double OVERSHOOT_FACTOR = 2.6;
+    /** Above this multiple of the target, other work yields to payments. */
+    private static final double CONGESTED_FACTOR = 1.5;
 
     private static final double THROUGHPUT_GAIN = 0.5;
 
-    /** The peak halves in 3.4 s, or in 0.4 s while it causes a latency of twice the target. */
+    /** The peak halves in 3.4 s, or in 0.4 s while latency overshoots. */
     private static final double SLOW_DECAY = 0.98;
 
     private static final double FAST_DECAY = 0.85;
 
+    private final int minLimit;
     private final int maxLimit;
     private final long minTargetMillis;
     private long targetMillis;
@@ -36,24 +43,25 @@ final class AdaptiveLimit {
     private double meanPerWindow;
     private double peakPerWindow;
 
-    AdaptiveLimit(int maxLimit, long minTargetMillis, long nowMillis) {
-        this.maxLimit = maxLimit;
-        this.minTargetMillis = minTargetMillis;
+    AdaptiveLimit(GatewayConfig config, long nowMillis) {
+        this.minLimit = config.minPaymentsInFlight();
+        this.maxLimit = config.maxPaymentsInFlight();
+        this.minTargetMillis = config.targetLatencyMillis();
         this.targetMillis = minTargetMillis;
         this.windowStartMillis = nowMillis;
     }
 
     int getLimit(long nowMillis) {
-        if (!isSlow() && nowMillis >= limitingUntilMillis) {
+        if (latestLatencyMillis <= targetMillis && nowMillis >= limitingUntilMillis) {
             return maxLimit;
         }
         double limit = peakPerWindow * ALLOWED_FACTOR * targetMillis / WINDOW_MILLIS;
-        return (int) Math.min(maxLimit, Math.max(MIN_LIMIT, limit));
+        return (int) Math.clamp(limit, minLimit, maxLimit);
     }
 
-    /** Returns whether the latest payment was slower than the target. */
-    boolean isSlow() {
-        return latestLatencyMillis > targetMillis;
+    /** Returns whether the latest payment was well above the target. */
+    boolean isCongested() {
+        return latestLatencyMillis > CONGESTED_FACTOR * targetMillis;
     }
 
     /** Notes that a payment was refused because of the limit. */
@@ -79,7 +87,7 @@ final class AdaptiveLimit {
     private void closeWindow(long nowMillis) {
         double perWindow = (double) completionCount * WINDOW_MILLIS / (nowMillis - windowStartMillis);
         meanPerWindow += THROUGHPUT_GAIN * (perWindow - meanPerWindow);
-        double decay = latestLatencyMillis > 2 * targetMillis ? FAST_DECAY : SLOW_DECAY;
+        double decay = latestLatencyMillis > OVERSHOOT_FACTOR * targetMillis ? FAST_DECAY : SLOW_DECAY;
         peakPerWindow = Math.max(meanPerWindow, peakPerWindow * decay);
         windowStartMillis = nowMillis;
         windowTargetMillis = Long.MAX_VALUE;

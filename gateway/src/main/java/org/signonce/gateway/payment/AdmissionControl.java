@@ -88,7 +88,7 @@ public final class AdmissionControl {
     void recordLatency(PaymentRequest request, long nowMillis, long latencyMillis) {
         CommitteeLoad load = getLoad(request);
         load.limit.recordLatency(nowMillis, latencyMillis, request.timeoutMillis());
-        if (load.limit.isSlow()) {
+        if (load.limit.isCongested()) {
             congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
         }
     }
@@ -102,10 +102,7 @@ public final class AdmissionControl {
         return loadsByCommittee.computeIfAbsent(
                 request.payment().spend().committeeId(),
                 _ -> new CommitteeLoad(
-                        new AdaptiveLimit(
-                                config.maxPaymentsInFlight(),
-                                config.targetLatencyMillis(),
-                                environment.getMonotonicMillis()),
+                        new AdaptiveLimit(config, environment.getMonotonicMillis()),
                         new FairShareLimiter<>(),
                         new FairShareLimiter<>()));
     }

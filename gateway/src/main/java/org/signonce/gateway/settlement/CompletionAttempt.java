@@ -18,12 +18,14 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.rpc.CallResult;
 
 /** One attempt to collect and store the certificates of a {@link CompletionBatch}. */
 final class CompletionAttempt {
     private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
 
+    private final Metrics metrics;
     private final Receiver receiver;
     private final LedgerClient ledger;
     private final CertificateStore certificates;
@@ -43,7 +45,12 @@ final class CompletionAttempt {
     record Result(List<ReversedSpend> unanswered, List<ReversedSpend> contested) {}
 
     CompletionAttempt(
-            Receiver receiver, LedgerClient ledger, CertificateStore certificates, Consumer<Result> callback) {
+            Metrics metrics,
+            Receiver receiver,
+            LedgerClient ledger,
+            CertificateStore certificates,
+            Consumer<Result> callback) {
+        this.metrics = metrics;
         this.receiver = receiver;
         this.ledger = ledger;
         this.certificates = certificates;
@@ -99,6 +106,13 @@ final class CompletionAttempt {
                 certified.add(request);
             } else if (refusal.isRetryable()) {
                 (isContested(request) ? contested : unanswered).add(toReversedSpend(request));
+            } else {
+                metrics.getCounter(
+                                "signonce_gateway_abandoned_completions_total",
+                                "Reversed spends that can never get a quorum; their ranges return at the fallback time.",
+                                "code",
+                                refusal.getExternalName())
+                        .increment();
             }
         }
         certificates.storeCertificates(certified, (stored, isDurable) -> {

@@ -35,7 +35,7 @@ import org.signonce.runtime.rpc.CallResult;
  */
 public final class SettlementService {
     private static final int MAX_IN_FLIGHT = 1024;
-    private static final int MAX_IN_FLIGHT_WHILE_CONGESTED = 16;
+    private static final int MAX_IN_FLIGHT_WHILE_CONGESTED = 64;
 
     private final Environment environment;
     private final NetworkId networkId;

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.signonce.client.ledger.LedgerClient;
@@ -15,6 +14,7 @@ import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
+import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
@@ -34,7 +34,7 @@ public final class SpendCompleter implements Outbox.Processor {
     private final LedgerClient ledger;
     private final CertificateStore certificates;
     private final Outbox outbox;
-    private final BooleanSupplier isCongested;
+    private final AdmissionControl admission;
     private final Map<Integer, CommitteeQueue> queuesByCommittee = new HashMap<>();
 
     /** {@code isDue} tells whether the batch's delay has passed. */
@@ -47,14 +47,14 @@ public final class SpendCompleter implements Outbox.Processor {
             LedgerClient ledger,
             CertificateStore certificates,
             Outbox outbox,
-            BooleanSupplier isCongested) {
+            AdmissionControl admission) {
         this.environment = environment;
         this.networkId = networkId;
         this.receiver = receiver;
         this.ledger = ledger;
         this.certificates = certificates;
         this.outbox = outbox;
-        this.isCongested = isCongested;
+        this.admission = admission;
     }
 
     @Override
@@ -112,7 +112,7 @@ public final class SpendCompleter implements Outbox.Processor {
     /** The entries of one committee, whose outage must not hold up the others. */
     private final class CommitteeQueue {
         private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-        private final CompletionWindow window = new CompletionWindow(environment, this::startTasks);
+        private final CompletionWindow window = new CompletionWindow(environment, admission, this::startTasks);
         private boolean isPaused;
 
         void addTask(Task task) {
@@ -127,7 +127,7 @@ public final class SpendCompleter implements Outbox.Processor {
                     return;
                 }
                 startTask(tasks.removeFirst());
-                if (isCongested.getAsBoolean()) {
+                if (admission.isCongested()) {
                     pause();
                 }
             }
@@ -142,7 +142,7 @@ public final class SpendCompleter implements Outbox.Processor {
                     retryLater(task.entry, Duration.ofMillis(batch.delayMillis()));
                     return;
                 }
-                new CompletionAttempt(receiver, ledger, certificates, result -> {
+                new CompletionAttempt(environment.getMetrics(), receiver, ledger, certificates, result -> {
                             slot.release(
                                     result.unanswered().size() < batch.spends().size());
                             handleResult(task.entry, batch, result);
