@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.Role;
 import org.signonce.gateway.AcquirerSecrets;
 import org.signonce.gateway.GatewayConfig;
 import org.signonce.gateway.GatewayNode;
@@ -73,6 +74,20 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
                 new WatchtowerNode(
                         environment, readSettings(WatchtowerConfig.DEFAULTS, WatchtowerConfig.class), directory);
         };
+    }
+
+    /** Throws if a section of the configuration or a key file is invalid. */
+    void validateFiles() {
+        readControllerConfig();
+        Object _ = switch (config.role()) {
+            case GUARANTOR -> readSettings(GuarantorConfig.DEFAULTS, GuarantorConfig.class);
+            case LEDGER -> readSettings(LedgerConfig.createDefault(), LedgerConfig.class);
+            case GATEWAY -> readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
+            case WATCHTOWER -> readSettings(WatchtowerConfig.DEFAULTS, WatchtowerConfig.class);
+        };
+        if (config.role() != Role.WATCHTOWER) {
+            readSigningKey();
+        }
     }
 
     /** Returns the committees in which this node's operator is known to vote. */

@@ -52,6 +52,7 @@ public final class NodeInitializer {
             throw new IllegalArgumentException("only a guarantor can be initialized after a total loss");
         }
         Path dataDirectory = context.getDataDirectory();
+        context.validateFiles();
         requireEmpty(dataDirectory);
         try (ProductionEnvironment environment = ProductionEnvironment.builder(
                         context.config().name(),

@@ -30,13 +30,13 @@ public final class NodeRunner {
     public static void run(NodeContext context, BiFunction<NodeContext, ProductionEnvironment, Node> factory) {
         NodeConfig config = context.config();
         NodeInitializer.requireInitialized(context);
-        LogConfigurator.switchToJson(config.name());
         try (ProductionEnvironment environment = ProductionEnvironment.builder(config.name(), context.directory())
                         .setIdentity(context.identity())
                         .openDataDirectory(context.getDataDirectory())
                         .exitOnHalt()
                         .build();
                 AdminServer adminServer = new AdminServer(context, environment)) {
+            LogConfigurator.switchToJson(config.name());
             Node node = environment.callOnLoop(() -> factory.apply(context, environment));
             environment.runOnLoop(node::start);
             Endpoint endpoint = context.getEndpoint();

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan.Child;
 import org.signonce.protocol.KeyRange;
 
@@ -82,53 +81,40 @@ record Placement(List<Shard> shards, List<String> preferredNodeIds, List<String>
     }
 
     private Optional<Child> findReplicaMove() {
-        return findImbalance(this::countReplicas)
-                .flatMap(nodes -> shards.stream()
-                        .filter(shard -> shard.nodeIds().contains(nodes.source())
-                                && !shard.nodeIds().contains(nodes.target()))
-                        .min(Comparator.comparingLong(Shard::lockCount))
-                        .map(nodes::moveReplica));
-    }
-
-    private Optional<Child> findPrimaryMove() {
-        return findImbalance(this::countPrimaries)
-                .flatMap(nodes -> shards.stream()
-                        .filter(shard -> shard.hasPrimary(nodes.source()))
-                        .min(Comparator.<Shard, Boolean>comparing(
-                                        shard -> !shard.nodeIds().contains(nodes.target()))
-                                .thenComparingLong(Shard::votesPerSecond))
-                        .map(shard -> shard.nodeIds().contains(nodes.target())
-                                ? new Child(shard.range(), withPrimary(shard.nodeIds(), nodes.target()))
-                                : addPrimary(shard, nodes.target())));
-    }
-
-    /** Makes a non-member the primary, in exchange for the backup that holds the most replicas. */
-    private Child addPrimary(Shard shard, String nodeId) {
-        String replaced = shard.nodeIds().reversed().stream()
-                .max(Comparator.comparingLong(this::countReplicas))
-                .orElseThrow();
-        List<String> members =
-                new Imbalance(replaced, nodeId).moveReplica(shard).nodeIds();
-        return new Child(shard.range(), withPrimary(members, nodeId));
-    }
-
-    private record Imbalance(String source, String target) {
-        Child moveReplica(Shard shard) {
-            return new Child(
-                    shard.range(),
-                    shard.nodeIds().stream()
-                            .map(nodeId -> nodeId.equals(source) ? target : nodeId)
-                            .toList());
-        }
-    }
-
-    private Optional<Imbalance> findImbalance(ToLongFunction<String> count) {
         List<String> sorted = preferredNodeIds.stream()
-                .sorted(Comparator.comparingLong(count))
+                .sorted(Comparator.comparingLong(this::countReplicas))
                 .toList();
-        return sorted.isEmpty() || count.applyAsLong(sorted.getLast()) - count.applyAsLong(sorted.getFirst()) < 2
-                ? Optional.empty()
-                : Optional.of(new Imbalance(sorted.getLast(), sorted.getFirst()));
+        if (sorted.isEmpty() || countReplicas(sorted.getLast()) - countReplicas(sorted.getFirst()) < 2) {
+            return Optional.empty();
+        }
+        String source = sorted.getLast();
+        String target = sorted.getFirst();
+        // Taking the primary along saves a second move when the target needs one too.
+        boolean movesPrimary = countPrimaries(source) > countPrimaries(target) + 1;
+        return shards.stream()
+                .filter(shard ->
+                        shard.nodeIds().contains(source) && !shard.nodeIds().contains(target))
+                .min(Comparator.<Shard, Boolean>comparing(shard -> shard.hasPrimary(source) != movesPrimary)
+                        .thenComparingLong(Shard::lockCount))
+                .map(shard -> new Child(
+                        shard.range(),
+                        shard.nodeIds().stream()
+                                .map(nodeId -> nodeId.equals(source) ? target : nodeId)
+                                .toList()));
+    }
+
+    /** Promotes only a backup. That leaves the replica counts alone, so the two kinds of move cannot undo each other. */
+    private Optional<Child> findPrimaryMove() {
+        return shards.stream()
+                .sorted(Comparator.comparingLong(Shard::votesPerSecond))
+                .flatMap(shard -> shard.nodeIds().stream()
+                        .filter(preferredNodeIds::contains)
+                        .filter(nodeId -> countPrimaries(nodeId) + 2
+                                <= countPrimaries(shard.nodeIds().getFirst()))
+                        .min(Comparator.comparingLong(this::countPrimaries))
+                        .map(nodeId -> new Child(shard.range(), withPrimary(shard.nodeIds(), nodeId)))
+                        .stream())
+                .findFirst();
     }
 
     private static List<String> withPrimary(List<String> members, String primary) {

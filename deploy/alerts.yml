@@ -1,0 +1,66 @@
+# Prometheus alert rules. They expect the scrape job "signonce" and an "organization" label on each target.
+# Each "runbook" annotation names a section of docs/runbook.md.
+groups:
+  - name: signonce
+    rules:
+      - alert: NodeNotReady
+        expr: up{job="signonce"} == 0 or signonce_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down or still catching up.", runbook: "A node is down"}
+      - alert: ShardNotSigning
+        expr: signonce_shards{state="recovering"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A shard of {{ $labels.organization }} cannot be repaired.", runbook: "A shard stays in recovering"}
+      - alert: ShardClosed
+        expr: signonce_shards{state="closed"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The records of a shard of {{ $labels.organization }} are unreachable.", runbook: "A shard is closed"}
+      - alert: ShardMapWithoutLeader
+        expr: max by (organization) (signonce_shard_map_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.organization }} cannot fail over.", runbook: "The shard map has no leader"}
+      - alert: SlowFsync
+        expr: histogram_quantile(0.99, rate(signonce_log_fsync_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "1% of the fsyncs of {{ $labels.instance }} exceed 100 ms.", runbook: "A disk is slow or full"}
+      - alert: DiskFilling
+        expr: signonce_disk_free_bytes < 2e9 or predict_linear(signonce_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full within 6 hours.", runbook: "A disk is slow or full"}
+      - alert: HeapExhausted
+        expr: min_over_time(signonce_heap_used_bytes[10m]) / signonce_heap_limit_bytes > 0.85
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps 85% of its heap in use.", runbook: "Memory runs out"}
+      - alert: SlowPayments
+        expr: histogram_quantile(0.99, rate(signonce_gateway_accept_latency_seconds_bucket[5m])) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "1% of the payments at {{ $labels.instance }} exceed 200 ms.", runbook: "Payments are slow or refused"}
+      - alert: OutboxWithoutPeer
+        expr: signonce_gateway_outbox_reachable_peers == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot accept payments.", runbook: "A gateway is lost"}
+      - alert: SettlementBacklog
+        expr: signonce_gateway_backlog_age_seconds > 600
+        labels: {severity: critical}
+        annotations: {summary: "Accepted payments have waited 10 minutes for the ledger.", runbook: "The ledger is stalled"}
+      - alert: LedgerStalled
+        expr: changes(signonce_ledger_sealed_height[5m]) == 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has sealed no batch for 5 minutes.", runbook: "The ledger is stalled"}
+      - alert: LedgerMirrorUnreachable
+        expr: signonce_ledger_mirror_reachable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot issue receipts.", runbook: "The ledger is stalled"}
+      - alert: EquivocationEvidence
+        expr: delta(signonce_watchtower_evidence[15m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "An operator has voted for conflicting spends.", runbook: "An operator has equivocated"}

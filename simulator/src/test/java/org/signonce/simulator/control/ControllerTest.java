@@ -1,0 +1,148 @@
+package org.signonce.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.guarantor.control.ControllerConfig;
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.protocol.Payment;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+import org.signonce.simulator.guarantor.PaymentFactory.OwnedLock;
+import org.signonce.simulator.guarantor.SimulatedOperator;
+
+/** The controller with its default timeouts, in virtual time. */
+class ControllerTest {
+    private static final Duration FAILOVER_LIMIT = Duration.ofSeconds(5);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(300);
+
+    private SimulatedOperator operator;
+    private Simulation simulation;
+    private GuarantorClient client;
+    private List<OwnedLock> locks;
+    private long nextOffset;
+
+    @Test
+    void signsAgainWithinFiveSecondsOfLosingAnyNode() {
+        List<Consumer<SimulatedMachine>> faults =
+                List.of(SimulatedMachine::kill, SimulatedMachine::losePower, SimulatedMachine::pause);
+        for (Consumer<SimulatedMachine> fault : faults) {
+            for (int index = 0; index < 4; index++) {
+                startOperator(4, 16, ControllerConfig.DEFAULTS);
+                String nodeId = "n" + index;
+
+                fault.accept(operator.getMachine(nodeId));
+
+                assertThat(measureTimeUntilVoted()).isLessThan(FAILOVER_LIMIT);
+                assertThat(listShards())
+                        .allSatisfy(shard ->
+                                assertThat(shard.getNodeIds()).hasSize(3).doesNotContain(nodeId));
+            }
+        }
+    }
+
+    @Test
+    void signsAgainWithinFiveSecondsOfABrokenLinkBetweenAnyTwoNodes() {
+        for (int source = 0; source < 4; source++) {
+            for (int destination = source + 1; destination < 4; destination++) {
+                startOperator(4, 16, ControllerConfig.DEFAULTS);
+
+                simulation
+                        .getNetwork()
+                        .blockLink(
+                                operator.getMachine("n" + source).getEndpoint(),
+                                operator.getMachine("n" + destination).getEndpoint());
+
+                assertThat(measureTimeUntilVoted())
+                        .as("link from n%d to n%d", source, destination)
+                        .isLessThan(FAILOVER_LIMIT);
+            }
+        }
+    }
+
+    @Test
+    void leavesAHealthyOperatorAlone() {
+        startOperator(4, 16, ControllerConfig.DEFAULTS);
+        List<ShardConfiguration> before = listShards();
+
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(listShards()).isEqualTo(before);
+    }
+
+    @Test
+    void givesARestartedNodeItsShareOfPrimariesAndReplicas() {
+        startOperator(4, 16, ControllerConfig.DEFAULTS);
+        operator.getMachine("n2").kill();
+        measureTimeUntilVoted();
+
+        operator.startNode("n2");
+        simulation.runFor(Duration.ofSeconds(40));
+
+        assertThat(listShards())
+                .extracting(shard -> shard.getNodeIds().getFirst())
+                .containsExactlyInAnyOrder("n0", "n1", "n2", "n3");
+        assertThat(listShards())
+                .filteredOn(shard -> shard.getNodeIds().contains("n2"))
+                .hasSize(3);
+    }
+
+    @Test
+    void splitsAHotShardOverSeveralPrimaries() {
+        startOperator(1, 100, new ControllerConfig(3, 250, 1_500, 16L << 20, 1_000, 20, 8, List.of()));
+
+        for (int second = 0; second < 30 && listShards().size() == 1; second++) {
+            measureTimeUntilVoted();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(listShards()).extracting(shard -> shard.range().start()).containsExactly(0L, 1L << 31);
+        assertThat(listShards())
+                .extracting(shard -> shard.getNodeIds().getFirst())
+                .doesNotHaveDuplicates();
+    }
+
+    private void startOperator(int shardCount, int lockCount, ControllerConfig config) {
+        operator = new SimulatedOperator(1, 4, shardCount, config, UnaryOperator.identity());
+        simulation = operator.getSimulation();
+        client = new GuarantorClient(simulation.addClientMachine("client").boot(), operator.getDirectory());
+        locks = Stream.generate(operator.getPayments()::createLock)
+                .limit(lockCount)
+                .toList();
+        nextOffset = 0;
+        measureTimeUntilVoted();
+    }
+
+    private Duration measureTimeUntilVoted() {
+        long startNanos = simulation.getNowNanos();
+        while (!requestVotes()) {
+            simulation.runFor(Duration.ofMillis(100));
+            assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofMinutes(1));
+        }
+        return Duration.ofNanos(simulation.getNowNanos() - startNanos);
+    }
+
+    /** Returns whether the operator votes for a new spend of every lock. */
+    private boolean requestVotes() {
+        long offset = nextOffset++;
+        List<Payment> payments = locks.stream()
+                .map(lock -> operator.getPayments().createPayment(lock, offset, 1))
+                .toList();
+        List<VoteOutcome> outcomes = new ArrayList<>();
+        client.requestVotes(operator.getOperatorKey(), payments, REQUEST_TIMEOUT, outcomes::addAll);
+        simulation.runUntil(() -> outcomes.size() == payments.size(), FAILOVER_LIMIT);
+        return outcomes.stream().allMatch(VoteOutcome.Voted.class::isInstance);
+    }
+
+    private List<ShardConfiguration> listShards() {
+        return operator.getShardMap().getMap().shards();
+    }
+}

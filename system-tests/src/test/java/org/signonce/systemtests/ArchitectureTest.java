@@ -1,0 +1,102 @@
+package org.signonce.systemtests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.GeneralCodingRules.NO_CLASSES_SHOULD_ACCESS_STANDARD_STREAMS;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The dependency direction between modules, and the rules that keep servers deterministic. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("org.signonce");
+    private static final DescribedPredicate<JavaClass> SERVERS = selectModules("guarantor ledger watchtower gateway");
+    private static final String RATIS_ADAPTER = "org.signonce.guarantor.control.ratis..";
+
+    /** No server may depend on testkit, which holds all dishonest behavior, and the checker shares no code at all. */
+    @ParameterizedTest
+    @CsvSource({
+        "protocol, protocol",
+        "runtime, protocol runtime",
+        "client, protocol runtime client",
+        "guarantor, protocol runtime client guarantor",
+        "ledger, protocol runtime client ledger",
+        "watchtower, protocol runtime client watchtower",
+        "gateway, protocol runtime client gateway",
+        "cluster, protocol runtime client guarantor ledger watchtower gateway cluster",
+        "checker, checker",
+        "testkit, protocol runtime client guarantor ledger watchtower gateway cluster checker testkit"
+    })
+    void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {
+        noClasses()
+                .that(selectModules(module))
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("org.signonce..").and(not(selectModules(allowedModules))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void protocolDoesNoInputOrOutput() {
+        noClasses()
+                .that(selectModules("protocol"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net..", "io.netty..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void serversTakeClocksThreadsAndFilesFromTheirEnvironment() {
+        noClasses()
+                .that(SERVERS)
+                .and()
+                .resideOutsideOfPackages(RATIS_ADAPTER, "org.signonce.gateway.http..")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, Executors.class)
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.nio.file..", "io.netty..", "org.signonce.runtime.production..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheAdapterDependsOnRatis() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(RATIS_ADAPTER)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void serversLogInsteadOfPrinting() {
+        NO_CLASSES_SHOULD_ACCESS_STANDARD_STREAMS.check(CLASSES.that(SERVERS));
+    }
+
+    private static DescribedPredicate<JavaClass> selectModules(String modules) {
+        return resideInAnyPackage(Arrays.stream(modules.split(" "))
+                .map(module -> "org.signonce." + module + "..")
+                .toArray(String[]::new));
+    }
+}
