@@ -95,7 +95,9 @@ final class DoubleSpendScenario extends PeriodicScenario {
             Ballot first = cheater.createBallot(coins, firstMask);
             cheater.getVoteCollector().collectAllAnswers(List.of(first), VOTE_TIMEOUT);
             Purchase purchase = cheater.getGate().beginPurchase(coins.withRange(coins.offset() + 1, coins.amount()));
-            Ballot second = cheater.createResponsiveBallot(purchase.payment());
+            int secondMask = cheater.getResponsiveMask(committee.id())
+                    | cheater.getBehaviorMask(committee, OperatorSpec.Behavior.SLOW);
+            Ballot second = new Ballot(purchase.payment(), committee, secondMask);
             cheater.getVoteCollector().collectAllAnswers(List.of(second), VOTE_TIMEOUT);
             return new Attempt(first, second, purchase);
         }
