@@ -1,5 +1,6 @@
 package org.signonce.testkit.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,11 +11,16 @@ import java.util.stream.IntStream;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.checker.history.NetworkFacts;
 import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.cluster.NodeProbe;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.cluster.local.LocalCluster;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.codec.Encodable;
+import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.testkit.ledger.BlockingLedger;
 
@@ -49,7 +55,7 @@ final class LedgerRecorder {
         long initialCount = countCertificates();
         long previousCount = -1;
         long count = initialCount;
-        while (count != previousCount && System.nanoTime() < deadlineNanos) {
+        while ((count != previousCount || hasQueuedCompletions()) && System.nanoTime() < deadlineNanos) {
             Thread.sleep(IDLE_INTERVAL);
             previousCount = count;
             count = countCertificates();
@@ -68,6 +74,25 @@ final class LedgerRecorder {
         tasks.add(() -> recordHeaders(lastHeight));
         partitions.forEach(partition -> tasks.add(() -> recordPartition(partition, lastHeight)));
         context.runTasks(tasks);
+    }
+
+    /** Returns whether a gateway on this machine still collects votes to return a reversed tap's money. */
+    private boolean hasQueuedCompletions() {
+        LocalCluster cluster = context.getCluster();
+        for (NodeSpec gateway : cluster.getDeployment().listNodes(Role.GATEWAY)) {
+            try {
+                if (cluster.findProcess(gateway).isPresent()
+                        && Json.parse(gateway.name(), NodeProbe.fetchPage(gateway, "/status"), JsonNode.class)
+                                        .path("completion_entries")
+                                        .asLong()
+                                > 0) {
+                    return true;
+                }
+            } catch (IOException notAnswering) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long countCertificates() throws InterruptedException {
