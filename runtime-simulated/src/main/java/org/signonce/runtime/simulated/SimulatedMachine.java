@@ -9,6 +9,7 @@ import org.signonce.runtime.rpc.Endpoint;
 /** A host with an address, a disk and a wall clock. It runs at most one process, whose environment is from boot. */
 public final class SimulatedMachine {
     public static final DelayRange DEFAULT_DISK_LATENCY = DelayRange.ofMicros(100, 2000);
+    public static final DelayRange DEFAULT_OFFLOAD_LATENCY = DelayRange.ofMicros(10, 1000);
 
     private final Simulation simulation;
     private final Endpoint endpoint;
@@ -17,7 +18,7 @@ public final class SimulatedMachine {
     private @Nullable SimulatedEnvironment environment;
     private @Nullable String haltReason;
     private DelayRange diskLatency = DEFAULT_DISK_LATENCY;
-    private DelayRange offloadLatency = DelayRange.ofMicros(10, 1000);
+    private DelayRange offloadLatency = DEFAULT_OFFLOAD_LATENCY;
     private long segmentBytes = 4 << 10;
     private long wallOffsetMillis;
     private boolean isHaltAllowed;

@@ -41,7 +41,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter implements 
 
     abstract void handleWritabilityChange();
 
-    /** Called for each buffer of input, before it is decoded. */
+    /** Called for each buffer of input, after it is decoded. */
     abstract void handleInput();
 
     final void initializeChannel(SslContext tlsContext) {
@@ -83,8 +83,8 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter implements 
     public final void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
         try {
-            handleInput();
             decoder.decode(input);
+            handleInput();
         } finally {
             input.release();
         }

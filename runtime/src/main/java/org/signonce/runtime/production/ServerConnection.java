@@ -50,8 +50,7 @@ final class ServerConnection extends FramedConnection {
     @Override
     void handleInput() {
         if (!isFrameTimerRunning) {
-            isFrameTimerRunning = true;
-            eventLoop.execute(this::watchPartialFrame);
+            watchPartialFrame();
         }
     }
 

@@ -59,11 +59,13 @@ final class Checkout implements TerminalObserver {
     final Map<Hash, Sale> sales = new LinkedHashMap<>();
     private final Testbed testbed;
     private final VoteMonitor votes;
+    private final Consumer<Spend> onAborted;
     private final GatewayCredential terminalCredential;
     private final GatewayCredential merchantCredential;
     private @Nullable Instance instance;
 
-    Checkout(Testbed testbed, VoteMonitor votes, int index) {
+    Checkout(Testbed testbed, VoteMonitor votes, int index, Consumer<Spend> onAborted) {
+        this.onAborted = onAborted;
         this.testbed = testbed;
         this.votes = votes;
         this.merchantKey = SigningKey.generate(testbed.random);
@@ -135,6 +137,9 @@ final class Checkout implements TerminalObserver {
         testbed.counters.increment("tap", result.status());
         if (result.refusal() != null) {
             testbed.counters.increment("refusal", result.refusal());
+        }
+        if (result.status() == TapResult.Status.ABORTED) {
+            onAborted.accept(sale.spend);
         }
         if (result.isAccepted()) {
             acceptSale(sale);

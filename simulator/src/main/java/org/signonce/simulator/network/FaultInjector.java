@@ -18,23 +18,33 @@ import org.signonce.runtime.simulated.SimulatedNetwork;
 /** Injects overlapping faults into any role, within the fault model of one lost or old disk per group. */
 final class FaultInjector {
     private static final long MAX_FAULT_MILLIS = 4_000;
+    private static final int BURST_TAP_COUNT = 40;
     private static final long MAX_CLOCK_OFFSET_MILLIS = Duration.ofDays(1).toMillis();
 
     private final Testbed testbed;
     private final SimulatedNetwork network;
     private final BooleanSupplier reconfigureShard;
+    private final Runnable startTap;
     private final Set<String> groupsWithLostDisk = new HashSet<>();
     private final Map<Endpoint, SimulatedDisk> backups = new HashMap<>();
     private int activeFaultCount;
 
-    FaultInjector(Testbed testbed, BooleanSupplier reconfigureShard) {
+    FaultInjector(Testbed testbed, BooleanSupplier reconfigureShard, Runnable startTap) {
         this.testbed = testbed;
         this.network = testbed.simulation.getNetwork();
         this.reconfigureShard = reconfigureShard;
+        this.startTap = startTap;
     }
 
     void start() {
         if (testbed.scenario.faults().isEmpty()) {
+            // Deadlines are checked only in runs without faults, and must hold with one watchtower dead.
+            if (testbed.random.nextBoolean()) {
+                stopHost(
+                        testbed.drawElement(listGroup("watchtower")),
+                        SimulatedMachine::kill,
+                        Duration.ofMillis(Scenario.TRAFFIC_MILLIS));
+            }
             return;
         }
         for (Host host : testbed.hosts) {
@@ -88,6 +98,11 @@ final class FaultInjector {
                 applyTemporarily(
                         () -> machine.setDiskLatency(DelayRange.ofMillis(5, 400)),
                         () -> machine.setDiskLatency(SimulatedMachine.DEFAULT_DISK_LATENCY));
+            case SLOW_WORKERS ->
+                applyTemporarily(
+                        () -> machine.setOffloadLatency(DelayRange.ofMillis(5, 400)),
+                        () -> machine.setOffloadLatency(SimulatedMachine.DEFAULT_OFFLOAD_LATENCY));
+            case OVERLOAD -> scheduleBurst();
             case FULL_DISK -> applyTemporarily(() -> disk.setFull(true), () -> disk.setFull(false));
             case FAILED_FSYNC -> disk.failNextSync();
             case CLOCK_STEP ->
@@ -108,6 +123,12 @@ final class FaultInjector {
             }
         }
         return true;
+    }
+
+    private void scheduleBurst() {
+        for (int count = 0; count < BURST_TAP_COUNT; count++) {
+            testbed.simulation.schedule(testbed.drawDelay(5), startTap);
+        }
     }
 
     private void cutLinks(FaultKind kind, Host host) {

@@ -11,6 +11,9 @@ public enum FaultKind {
     ONE_WAY_PARTITION,
     UNRELIABLE_NETWORK,
     SLOW_DISK,
+    SLOW_WORKERS,
+    /** A burst of taps. Runs with this fault have small queue limits, so that the burst exceeds them. */
+    OVERLOAD,
     FULL_DISK,
     FAILED_FSYNC,
     EMPTY_DISK,

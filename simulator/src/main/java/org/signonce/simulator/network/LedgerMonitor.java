@@ -3,6 +3,7 @@ package org.signonce.simulator.network;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -32,6 +34,7 @@ final class LedgerMonitor {
     private final Map<Hash, Decision> operationDecisions = new HashMap<>();
     private final List<Spend> paidSpends = new ArrayList<>();
     private final Map<Long, BatchHeader> headers = new HashMap<>();
+    private final Set<Hash> reversedSpendIds = new HashSet<>();
     private long sealedHeight;
 
     LedgerMonitor(Testbed testbed, VoteMonitor votes) {
@@ -42,6 +45,11 @@ final class LedgerMonitor {
 
     Collection<DecidedSpend> getDecidedSpends() {
         return decidedSpends.values();
+    }
+
+    /** Returns whether the ledger holds both the certificate and the reversal of {@code spend}. */
+    boolean isReturned(Spend spend) {
+        return decidedSpends.containsKey(spend.id()) && reversedSpendIds.contains(spend.id());
     }
 
     /** Returns the highest height of any header seen so far. */
@@ -79,6 +87,9 @@ final class LedgerMonitor {
             Decision decision = receipt.decisions().get(index);
             if (!decision.outcome().isRefusal()) {
                 SignedOperation operation = operations.get(index);
+                if (operation.operation() instanceof Operation.Reverse reverse) {
+                    reversedSpendIds.add(reverse.spend().id());
+                }
                 Decision earlier = operationDecisions.putIfAbsent(operation.id(), decision);
                 testbed.require(
                         earlier == null || earlier.equals(decision),

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -36,7 +37,7 @@ public final class NetworkSimulation {
         VoteMonitor votes = new VoteMonitor(testbed);
         ledgerMonitor = new LedgerMonitor(testbed, votes);
         checkouts = IntStream.range(0, 2)
-                .mapToObj(index -> new Checkout(testbed, votes, index))
+                .mapToObj(index -> new Checkout(testbed, votes, index, this::checkReturnDeadline))
                 .toList();
         shoppers = IntStream.range(0, 3)
                 .mapToObj(index -> new Shopper(testbed, index))
@@ -92,15 +93,28 @@ public final class NetworkSimulation {
     }
 
     private void runTraffic() {
-        FaultInjector faults = new FaultInjector(testbed, servers::reconfigureShard);
+        Runnable startTap = () -> testbed.drawElement(shoppers).payAt(testbed.drawElement(checkouts));
+        FaultInjector faults = new FaultInjector(testbed, servers::reconfigureShard, startTap);
         faults.start();
         new RequestFuzzer(testbed).start();
-        testbed.repeatDuringTraffic(150, () -> testbed.drawElement(shoppers).payAt(testbed.drawElement(checkouts)));
+        testbed.repeatDuringTraffic(150, startTap);
         testbed.repeatDuringTraffic(3_000, () -> testbed.drawElement(shoppers).sendTo(testbed.drawElement(shoppers)));
         testbed.repeatDuringTraffic(2_000, () -> testbed.drawElement(checkouts).refundSale());
         testbed.repeatDuringTraffic(400, cheater::attemptFraud);
         testbed.simulation.runFor(Duration.ofMillis(Scenario.TRAFFIC_MILLIS));
         testbed.simulation.runUntil(() -> !faults.hasActiveFault(), SETTLEMENT_TIMEOUT);
+    }
+
+    /** Without faults, the money of an honest shopper's aborted tap is on its way back within two batches. */
+    private void checkReturnDeadline(Spend spend) {
+        if (testbed.scenario.faults().isEmpty() && !spend.owner().equals(cheater.getKey())) {
+            testbed.counters.increment("return_deadlines");
+            testbed.simulation.schedule(
+                    Duration.ofMillis(2 * Scenario.BATCH_INTERVAL_MILLIS),
+                    () -> testbed.require(
+                            ledgerMonitor.isReturned(spend),
+                            () -> "P4: the aborted spend %s is not returned after two batches".formatted(spend.id())));
+        }
     }
 
     private void checkRecovery() {

@@ -68,6 +68,10 @@ public record Scenario(
         return committeeSize + committeeCount - 1;
     }
 
+    boolean hasSmallQueues() {
+        return faults.contains(FaultKind.OVERLOAD);
+    }
+
     boolean hasDishonestOperator() {
         return firstOperator != Behaviour.HONEST;
     }

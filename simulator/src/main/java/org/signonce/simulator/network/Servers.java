@@ -45,7 +45,12 @@ public final class Servers {
         GatewayConfig gatewayConfig = Json.applyOverrides(
                 "scenario",
                 GatewayConfig.DEFAULTS,
-                Json.getMapper().createObjectNode().put("ask_all_guarantors", testbed.scenario.askAllGuarantors()),
+                Json.getMapper()
+                        .createObjectNode()
+                        .put("ask_all_guarantors", testbed.scenario.askAllGuarantors())
+                        .put(
+                                "max_payments_in_flight",
+                                testbed.scenario.hasSmallQueues() ? 8 : GatewayConfig.DEFAULTS.maxPaymentsInFlight()),
                 GatewayConfig.class);
         Initializer gatewayInitializer = Initializer.ofBlocking(GatewayNode::initialize);
         for (Endpoint endpoint : directory.gatewayGroups().getFirst().members()) {
@@ -81,7 +86,8 @@ public final class Servers {
     }
 
     private void addLedgerPartition(NetworkDirectory.LedgerPartition partition) {
-        LedgerConfig config = new LedgerConfig(CLAIM_WINDOW_MILLIS, 0, 16 << 10, 64);
+        LedgerConfig config =
+                new LedgerConfig(CLAIM_WINDOW_MILLIS, testbed.scenario.hasSmallQueues() ? 2 << 10 : 0, 16 << 10, 64);
         for (Endpoint endpoint : List.of(partition.primary(), Objects.requireNonNull(partition.mirror()))) {
             addNode(
                     endpoint,

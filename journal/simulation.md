@@ -1,0 +1,32 @@
+# Simulating the whole network
+
+## Problem
+
+The promises span roles: a tap is safe only if terminal, gateway, guarantors and ledger agree after each of them has
+crashed. A run on real processes takes minutes and injects a few dozen faults, and its failures do not repeat.
+
+## Choices
+
+- **Simulate files, not logs.** A fake `RecordLog` would be simpler and faster, but would leave recovery untested. The
+  simulated disk sits below the production log, and a crash can interrupt a commit or a recovery at any disk operation.
+- **Keep real signatures.** They take 40% of a seed's CPU, and a seed takes about 1 s of CPU for 85 s of virtual time.
+  Fake ones would need a switch in the protocol code, and would hide the handling of invalid votes.
+- **Observe the network, not the nodes.** Monitors read the votes and receipts that leave a node, so they check what was
+  promised to others and do not change when a role's internals do.
+- **A different subset of faults per seed.** With every fault always on, few payments get far enough to be at risk.
+- **Corrupt real requests.** An exception in a handler halts the node, so an input that decodes but is absurd would be a
+  remote crash. Decoder fuzzing cannot find that; an anonymous client in the simulation can.
+- **No Ratis.** It has its own threads and clock. A register behind the simulated network stands in for it, so the claim
+  that the shard map never loses an update is tested elsewhere.
+
+## Can it fail?
+
+Before the gateway's outbox was replicated, 6 of the first 60 seeds lost an accepted payment, and the three that were
+examined had each lost a gateway disk. With replication those seeds passed. The test suite keeps two such checks: rolling
+back all guarantor disks must break P1, and rolling back the terminals' disks must break P4.
+
+## False alarms
+
+The vote monitor failed on the dishonest operator's undecodable answers. The audit once found the cheater 39 cents too
+rich: the cheater had stopped retrying a submission, so the monitor never saw the receipt of a claim that was paid. The
+cheater now retries until it has a receipt.

@@ -1,0 +1,64 @@
+package org.signonce.simulator.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.simulator.SeedRunner;
+
+class NetworkSimulationTest {
+    private static final int MAX_MUTATION_SEEDS = 200;
+
+    @Test
+    void shouldKeepEveryPromiseUnderRandomFaults() {
+        SeedRunner.Report report = SeedRunner.runSeeds(
+                NetworkSimulation::runSeed, 0, 24, Runtime.getRuntime().availableProcessors(), _ -> {});
+
+        assertThat(report.failuresBySeed()).isEmpty();
+        assertThat(report.counters())
+                .containsKeys("tap.accepted", "tap.timed_out", "refusal.conflict", "refusal.lock_expired")
+                .containsKeys("certificate.returned", "certificate.claimed", "evidence", "intents_recovered", "refunds")
+                .containsKeys(Arrays.stream(FaultKind.values())
+                        .map(kind -> "fault." + kind.name().toLowerCase(Locale.ROOT))
+                        .toArray(String[]::new));
+    }
+
+    @Test
+    void shouldRepeatARunFromItsSeed() {
+        assertThat(NetworkSimulation.runSeed(3)).containsKey("trace_checksum").isEqualTo(NetworkSimulation.runSeed(3));
+    }
+
+    /** The monitors must be able to fail: a role whose disk forgets what it confirmed breaks a promise. */
+    @ParameterizedTest
+    @CsvSource({"guarantor, P1", "terminal, P4"})
+    void shouldFindAViolationWhenARoleRollsBackAllItsDisks(String hostPrefix, String promise) {
+        assertThat(LongStream.range(0, MAX_MUTATION_SEEDS).anyMatch(seed -> {
+                    try {
+                        NetworkSimulation.runModified(seed, testbed -> scheduleRollback(testbed, hostPrefix));
+                        return false;
+                    } catch (AssertionError failure) {
+                        return failure.getMessage().contains(promise + ":");
+                    }
+                }))
+                .isTrue();
+    }
+
+    private static void scheduleRollback(Testbed testbed, String hostPrefix) {
+        for (Host host : testbed.hosts) {
+            if (host.machine.getEndpoint().host().startsWith(hostPrefix)) {
+                testbed.simulation.schedule(Duration.ofSeconds(8), () -> {
+                    var backup = host.machine.getDisk().copyDurable();
+                    testbed.simulation.schedule(Duration.ofSeconds(5), () -> {
+                        host.machine.losePower();
+                        host.machine.replaceDisk(backup);
+                    });
+                });
+            }
+        }
+    }
+}
