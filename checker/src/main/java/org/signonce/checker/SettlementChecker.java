@@ -179,7 +179,9 @@ final class SettlementChecker {
         } else if (history.reversalHeight >= 0) {
             // A refund is paid one batch after its reversal. The batch that holds the reversal counts as the first.
             long returnHeight = history.isVoided ? history.settlementHeight : history.reversalHeight + 1;
-            findings.addCount("max_failed_tap_return_batches", returnHeight - history.reversalHeight + 1);
+            long batchCount = returnHeight - history.reversalHeight + 1;
+            findings.addCount("max_failed_tap_return_batches", batchCount);
+            findings.addCount("failed_honest_taps_returned_late", batchCount > 2 ? 1 : 0);
         }
     }
 
