@@ -1,5 +1,6 @@
 package org.signonce.simulator.network;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,16 +43,7 @@ public final class Servers {
                 operators.add(new OperatorHosts(testbed, this, operator));
             }
         }
-        GatewayConfig gatewayConfig = Json.applyOverrides(
-                "scenario",
-                GatewayConfig.DEFAULTS,
-                Json.getMapper()
-                        .createObjectNode()
-                        .put("ask_all_guarantors", testbed.scenario.askAllGuarantors())
-                        .put(
-                                "max_payments_in_flight",
-                                testbed.scenario.hasSmallQueues() ? 8 : GatewayConfig.DEFAULTS.maxPaymentsInFlight()),
-                GatewayConfig.class);
+        GatewayConfig gatewayConfig = createGatewayConfig(testbed.scenario);
         Initializer gatewayInitializer = Initializer.ofBlocking(GatewayNode::initialize);
         for (Endpoint endpoint : directory.gatewayGroups().getFirst().members()) {
             addNode(
@@ -78,6 +70,15 @@ public final class Servers {
         superviseHosts();
         testbed.simulation.tryRunUntil(() -> describeUnreadyNodes() == null, START_TIMEOUT);
         testbed.require(describeUnreadyNodes() == null, () -> String.valueOf(describeUnreadyNodes()));
+    }
+
+    private static GatewayConfig createGatewayConfig(Scenario scenario) {
+        ObjectNode overrides =
+                Json.getMapper().createObjectNode().put("ask_all_guarantors", scenario.askAllGuarantors());
+        if (scenario.hasSmallQueues()) {
+            overrides.put("min_payments_in_flight", 2).put("max_payments_in_flight", 8);
+        }
+        return Json.applyOverrides("scenario", GatewayConfig.DEFAULTS, overrides, GatewayConfig.class);
     }
 
     private void superviseHosts() {
