@@ -36,9 +36,10 @@ terminal reverses it like any other failure.
 
 ## Completions have their own log
 
-A reversed spend that met a race and a dead operator may stay undecidable until its lock expires. In one log it would
+A reversed spend that met a race and a dead operator may stay undecidable for long. In one log it would
 keep every later certificate on disk. It lives in a second outbox, and each attempt that changes something rewrites the
-remainder at the tail.
+remainder at the tail. The first version retried such a spend until its lock expired. A review showed that races during
+one operator's outage would then fill that outbox and block every honest reversal, so it is given up after nine minutes.
 
 ## Evidence
 

@@ -117,6 +117,19 @@ class ReversalTest {
     }
 
     @Test
+    void contestedCompletionIsGivenUpWhileAnOperatorStaysDown() {
+        Spend rival = payer.signConflict(payment).spend();
+        fixture.guarantors.subList(3, 5).forEach(guarantor -> guarantor.tryRecord(rival));
+        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0);
+        reverse(fixture.terminal);
+
+        fixture.simulation.runFor(Duration.ofMinutes(9));
+
+        assertThat(fixture.gateways)
+                .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
+    }
+
+    @Test
     void refundsAreIdempotentAndLimitedToThePrice() {
         assertThat(refund(apiKey, 1, 100).refusal()).isEqualTo(RefusalCode.NOT_SETTLED);
         fixture.submitPayment(payment);

@@ -18,6 +18,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -55,6 +56,14 @@ final class CompletionAttempt {
         this.ledger = ledger;
         this.certificates = certificates;
         this.callback = callback;
+    }
+
+    static Counter getAbandonedCounter(Metrics metrics, RefusalCode reason) {
+        return metrics.getCounter(
+                "signonce_gateway_abandoned_completions_total",
+                "Reversed spends that got no quorum; their ranges return at the fallback time.",
+                "code",
+                reason.getExternalName());
     }
 
     void start(List<ReversedSpend> spends) {
@@ -107,12 +116,7 @@ final class CompletionAttempt {
             } else if (refusal.isRetryable()) {
                 (isContested(request) ? contested : unanswered).add(toReversedSpend(request));
             } else {
-                metrics.getCounter(
-                                "signonce_gateway_abandoned_completions_total",
-                                "Reversed spends that can never get a quorum; their ranges return at the fallback time.",
-                                "code",
-                                refusal.getExternalName())
-                        .increment();
+                getAbandonedCounter(metrics, refusal).increment();
             }
         }
         certificates.storeCertificates(certified, (stored, isDurable) -> {

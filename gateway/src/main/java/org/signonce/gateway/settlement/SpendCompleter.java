@@ -16,6 +16,7 @@ import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 
@@ -26,7 +27,8 @@ import org.signonce.runtime.Environment;
 public final class SpendCompleter implements Outbox.Processor {
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final long FIRST_CONTESTED_DELAY_MILLIS = 500;
-    private static final long MAX_CONTESTED_DELAY_MILLIS = 300_000;
+    /** A contested spend is given up after this delay, so that races during an outage cannot fill the outbox. */
+    private static final long LAST_CONTESTED_DELAY_MILLIS = 256_000;
 
     private final Environment environment;
     private final NetworkId networkId;
@@ -157,10 +159,14 @@ public final class SpendCompleter implements Outbox.Processor {
                 retryLater(entry, PAUSE);
                 return;
             }
-            long delayMillis =
-                    Math.clamp(2 * batch.delayMillis(), FIRST_CONTESTED_DELAY_MILLIS, MAX_CONTESTED_DELAY_MILLIS);
-            List<CompletionBatch> successors = List.of(
-                    new CompletionBatch(0, result.unanswered()), new CompletionBatch(delayMillis, result.contested()));
+            List<CompletionBatch> successors = new ArrayList<>(List.of(new CompletionBatch(0, result.unanswered())));
+            if (batch.delayMillis() < LAST_CONTESTED_DELAY_MILLIS) {
+                long delayMillis = Math.max(2 * batch.delayMillis(), FIRST_CONTESTED_DELAY_MILLIS);
+                successors.add(new CompletionBatch(delayMillis, result.contested()));
+            } else {
+                CompletionAttempt.getAbandonedCounter(environment.getMetrics(), RefusalCode.QUORUM_UNAVAILABLE)
+                        .add(result.contested().size());
+            }
             appendBatches(successors, isDurable -> {
                 if (isDurable) {
                     outbox.release(entry);
