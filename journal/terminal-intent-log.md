@@ -32,6 +32,10 @@ replay it at the real gate later. The nonce stays random.
 ## Overload
 
 Every tap that a gateway refuses must be reversed, so overload creates more work. Three bounds contain it: hedges are limited to
-a tenth of the taps, at most 1,024 reversals are in flight with backoff, and at 100,000 open intents the host refuses taps
+a tenth of the taps, at most 1,024 reversals are in flight with backoff, and at a million pending reversals the host refuses taps
 itself, which needs no reversal. An adaptive throttle that would refuse earlier was designed and not built: each variant on
 paper turned a 100 ms burst of refusals into a second or more of lost taps.
+
+The first bound was 100,000 for taps in flight and pending reversals together. In a chaos run with the ledger down, reversals
+filled it, and the host refused 325,000 taps in 50 s although the gateways could accept: the bound had put the ledger on the
+payment path. The two are now bounded separately, and reversals beyond the first 50,000 wait without their lock proofs.

@@ -32,6 +32,10 @@ n calls per incoming transfer.
 ## Mistakes found in review
 
 - A pending transfer whose coins another spend had taken was never removed, so it blocked every later renewal step.
+- A transfer was reported as refused when its last attempt was, although an earlier attempt with a lost reply could still
+  settle. Now only the refusal of a first and only attempt is final.
+- The test for that showed another: a wallet that had not read the ledger for a long time gave the recipient a lock that was
+  about to expire. The new lock's life now starts at the estimated time, capped by the input's own expiry.
 - A wallet read the ledger every batch for a minute after each payment. At 120,000 payments a second that is several million
   queries a second. It now reads once per recovery delay. Even the idle read, every five minutes, would be about two million
   calls a second if 40 million wallets were online with 12 committees; a deployment of that size needs wallets that synchronize

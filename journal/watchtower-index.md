@@ -16,7 +16,7 @@ unverified input must never evict or mask a real vote.
 | Per-lock chain with a running maximum of range ends | Constant time for left-to-right spending, but an owner who spends its last coin first makes every query walk the chain. A wallet with 10% of the traffic has 200,000 entries |
 | Generations by time, a share of memory per source, a treap per lock | Chosen |
 
-Entries leave by age only. A source that has filled its share is refused, and can harm only itself. Because a generation is
+Entries stay at least 15 s. A source that has filled its share is refused, and can harm only itself. Because a generation is
 dropped whole, the trees need no deletion and live in `long[]` chunks that the collector never traces.
 
 A race (2/2/1) overlaps by design, a thousand times a second, and must not cost a decode and a verification. Each entry
@@ -47,6 +47,9 @@ take 690 MB. TLS and framing are not included here.
 
 ## Limit
 
-The retention is 15 s. Older certificates are the ledger's job, so while the ledger is down, two certificates further
-apart than that are convicted only when it returns. Keeping the bundles on disk would extend this, but would add 400 bytes
+The first version dropped every vote after 15 to 20 s. A review pointed out that with the ledger stalled, two certificates 21 s
+apart then gave no evidence although the index was nearly empty. Dropping by memory use alone would let one source shorten
+another's retention, so each source now has its own generations and keeps them until it has used half of its share: about 2
+million spends, which is 17 s at the peak and half an hour at 1,000/s. The figures above are from before this change. Beyond
+that reach, conviction waits for the ledger. Keeping the bundles on disk would extend this, but would add 400 bytes
 per transfer for two watchtowers to a disk budget of 2 kB.

@@ -16,7 +16,7 @@ final class ReportSource {
     long indexedBytes;
     long verifyingBytes;
 
-    private final long maxIndexedBytes;
+    final long maxIndexedBytes;
 
     ReportSource(String name, boolean acquirer, long maxIndexedBytes) {
         this.name = name;

@@ -1,21 +1,24 @@
 package org.signonce.watchtower;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.objects.Object2LongArrayMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.Hash;
 
 /**
- * The ranges of recently reported spends, with the encoded bundles that hold their votes. Entries leave only by age, a
- * whole generation at a time, so nothing that arrives can evict an entry.
+ * The ranges of recently reported spends, with the encoded bundles that hold their votes. Each source has its own
+ * generations of entries, which leave whole: never before the least retention, and then only once that source has used
+ * half of its share or the longest retention has passed. So no source can evict another's entries.
  */
 final class VoteIndex {
-    /** The generations kept besides the one that is being filled. */
-    static final int CLOSED_GENERATIONS = 3;
+    /** {@link #advanceTick} is called this often per least retention time. */
+    static final int TICKS_PER_RETENTION = 3;
+
+    private static final int GENERATIONS_PER_SHARE = 8;
+    private static final int GENERATIONS_PER_LIFETIME = 4;
 
     private static final int VOTERS = 0;
     private static final int FINGERPRINT = 1;
@@ -29,38 +32,47 @@ final class VoteIndex {
     record Match(Bundle bundle, int spendIndex, boolean sameSpend, long voterMask) {}
 
     private final long salt;
-    private final ArrayDeque<Generation> generations = new ArrayDeque<>();
+    private final long maxAgeTicks;
+    private final List<Generation> generations = new ArrayList<>();
+    private long currentTick;
 
     private static final class Generation {
+        final ReportSource source;
         final IntervalForest ranges;
+        final long firstTick;
         final List<Bundle> bundles = new ArrayList<>();
-        final Object2LongArrayMap<ReportSource> bytesBySource = new Object2LongArrayMap<>();
+        long lastTick;
+        long byteCount;
+        boolean closed;
 
-        Generation(IntervalForest ranges) {
+        Generation(ReportSource source, IntervalForest ranges, long firstTick) {
+            this.source = source;
             this.ranges = ranges;
+            this.firstTick = firstTick;
         }
 
-        void charge(ReportSource source, long byteCount) {
-            bytesBySource.put(source, bytesBySource.getLong(source) + byteCount);
-            source.indexedBytes += byteCount;
+        void charge(long addedBytes) {
+            byteCount += addedBytes;
+            source.indexedBytes += addedBytes;
         }
     }
 
     /** {@code salt} is secret. It keeps an owner from making two spends that look the same to the index. */
-    VoteIndex(long salt) {
+    VoteIndex(long salt, long maxAgeTicks) {
         this.salt = salt;
-        generations.add(new Generation(new IntervalForest(salt, 0)));
+        this.maxAgeTicks = maxAgeTicks;
     }
 
     /** Adds an entry for each input of the spend at {@code spendIndex}. A bundle's spends are added consecutively. */
     void add(Bundle bundle, int spendIndex, Spend spend, long voterMask) {
-        Generation generation = generations.getLast();
+        Generation generation = getOpenGeneration(bundle.source());
+        generation.lastTick = currentTick;
         List<Bundle> bundles = generation.bundles;
         if (bundles.isEmpty() || !bundles.getLast().equals(bundle)) {
             bundles.add(bundle);
-            generation.charge(bundle.source(), bundle.encoded().length + BUNDLE_OVERHEAD_BYTES);
+            generation.charge(bundle.encoded().length + BUNDLE_OVERHEAD_BYTES);
         }
-        generation.charge(bundle.source(), (long) spend.inputs().size() * IntervalForest.NODE_BYTES);
+        generation.charge((long) spend.inputs().size() * IntervalForest.NODE_BYTES);
         for (Input input : spend.inputs()) {
             int node = generation.ranges.insert(computeFingerprint(input.lockId()), input.offset(), input.end());
             generation.ranges.set(node, VOTERS, voterMask);
@@ -91,14 +103,36 @@ final class VoteIndex {
         return matches;
     }
 
-    /** Starts a new generation and drops the oldest. */
-    void rotate() {
-        int expectedKeyCount = generations.getLast().ranges.getKeyCount();
-        generations.addLast(new Generation(new IntervalForest(salt, expectedKeyCount)));
-        if (generations.size() > CLOSED_GENERATIONS + 1) {
-            Generation oldest = generations.removeFirst();
-            oldest.bytesBySource.forEach((source, byteCount) -> source.indexedBytes -= byteCount);
+    /** Closes the generations that are full or old, and drops those that may leave, oldest first. */
+    void advanceTick() {
+        currentTick++;
+        for (Iterator<Generation> iterator = generations.iterator(); iterator.hasNext(); ) {
+            Generation generation = iterator.next();
+            ReportSource source = generation.source;
+            generation.closed |= generation.byteCount >= source.maxIndexedBytes / GENERATIONS_PER_SHARE
+                    || currentTick - generation.firstTick >= maxAgeTicks / GENERATIONS_PER_LIFETIME;
+            long ageTicks = currentTick - generation.lastTick - 1;
+            if (ageTicks >= TICKS_PER_RETENTION
+                    && (ageTicks >= maxAgeTicks || source.indexedBytes > source.maxIndexedBytes / 2)) {
+                source.indexedBytes -= generation.byteCount;
+                iterator.remove();
+            }
         }
+    }
+
+    private Generation getOpenGeneration(ReportSource source) {
+        int expectedKeyCount = 0;
+        for (Generation generation : generations.reversed()) {
+            if (generation.source.equals(source)) {
+                if (!generation.closed) {
+                    return generation;
+                }
+                expectedKeyCount = generation.ranges.getKeyCount();
+                break;
+            }
+        }
+        generations.add(new Generation(source, new IntervalForest(salt, expectedKeyCount), currentTick));
+        return generations.getLast();
     }
 
     long getEntryCount() {

@@ -46,17 +46,18 @@ public final class WatchtowerNode implements Node {
         this.config = config;
         this.networkId = directory.parameters().networkId();
         operators.addCommittees(directory.committees());
-        long publicBytes = config.maxIndexBytes() / PUBLIC_SHARE_DIVISOR;
+        long indexBytes = Math.min(config.maxIndexBytes(), Runtime.getRuntime().maxMemory() / 4 * 3);
+        long publicBytes = indexBytes / PUBLIC_SHARE_DIVISOR;
         this.publicSource = new ReportSource("public", false, publicBytes);
         List<String> acquirers = directory.gatewayGroups().stream()
                 .map(group -> group.members().getFirst().organization())
                 .distinct()
                 .toList();
         for (String acquirer : acquirers) {
-            long acquirerBytes = (config.maxIndexBytes() - publicBytes) / acquirers.size();
+            long acquirerBytes = (indexBytes - publicBytes) / acquirers.size();
             sourceByAcquirer.put(acquirer, new ReportSource(acquirer, true, acquirerBytes));
         }
-        this.index = new VoteIndex(environment.getRandom().nextLong());
+        this.index = new VoteIndex(environment.getRandom().nextLong(), config.maxRetentionMillis() / getTickMillis());
         this.ledger = new LedgerLink(environment, directory, operators, this::addEvidence);
         this.detector =
                 new OverlapDetector(environment, networkId, operators, index, this::addEvidence, ledger::queryConflict);
@@ -74,7 +75,7 @@ public final class WatchtowerNode implements Node {
         // The previous process may have stopped between publishing a conviction and submitting it.
         openedFeed.listConvictions().forEach(ledger::submitEvidence);
         ledger.start();
-        scheduleRotation();
+        scheduleTick();
 
         Network network = environment.getNetwork();
         network.register(WatchtowerMethods.REPORT_VOTES, this::handleReport);
@@ -161,12 +162,15 @@ public final class WatchtowerNode implements Node {
         }
     }
 
-    private void scheduleRotation() {
-        environment.schedule(
-                Duration.ofMillis(Math.ceilDiv(config.retentionMillis(), VoteIndex.CLOSED_GENERATIONS)), () -> {
-                    index.rotate();
-                    scheduleRotation();
-                });
+    private void scheduleTick() {
+        environment.schedule(Duration.ofMillis(getTickMillis()), () -> {
+            index.advanceTick();
+            scheduleTick();
+        });
+    }
+
+    private long getTickMillis() {
+        return Math.ceilDiv(config.retentionMillis(), VoteIndex.TICKS_PER_RETENTION);
     }
 
     private long getIndexedBytes() {

@@ -40,7 +40,7 @@ class WatchtowerNodeTest {
     private static final Endpoint RIVAL_GATEWAY = Endpoint.parse("rival@gateway:1");
     private static final List<Endpoint> WATCHTOWERS =
             List.of(Endpoint.parse("watch@first:1"), Endpoint.parse("watch@second:1"));
-    private static final WatchtowerConfig CONFIG = new WatchtowerConfig(15_000, 1 << 20, 3);
+    private static final WatchtowerConfig CONFIG = new WatchtowerConfig(15_000, 600_000, 1 << 20, 3);
 
     private TestNetwork network;
     private Simulation simulation;
@@ -120,18 +120,24 @@ class WatchtowerNodeTest {
         assertThat(errors).isNotEmpty().containsOnly(ErrorCode.OVERLOADED);
         assertThat((Long) firstNode.getStatus().get("index_bytes")).isLessThan(CONFIG.maxIndexBytes());
 
+        long floodedBytes = (Long) firstNode.getStatus().get("index_bytes");
+        simulation.runFor(Duration.ofMillis(CONFIG.retentionMillis() - 1_000));
+        assertThat(firstNode.getStatus()).containsEntry("index_bytes", floodedBytes);
+        simulation.runFor(Duration.ofMillis(CONFIG.retentionMillis()));
+        assertThat((Long) firstNode.getStatus().get("index_bytes")).isLessThan(floodedBytes / 2);
+
         reportFrom(gateway, certify(50, 100, 2, 3, 4));
         assertThat(listConvicted()).containsExactlyElementsOf(listOperators(2, 3));
     }
 
     @Test
-    void keepsVotesForTheRetentionTimeAndThenFreesThem() {
+    void keepsVotesForTheLongestRetentionWhileMemoryIsFreeAndThenFreesThem() {
         reportFrom(gateway, certify(0, 100, 0, 1, 2));
-        simulation.runFor(Duration.ofMillis(CONFIG.retentionMillis() - 1_000));
+        simulation.runFor(Duration.ofMillis(CONFIG.maxRetentionMillis() - 1_000));
         reportFrom(stranger, certify(0, 100, 2));
         assertThat(feed).hasSize(1);
 
-        simulation.runFor(Duration.ofMillis(2 * CONFIG.retentionMillis()));
+        simulation.runFor(Duration.ofMillis(2 * CONFIG.maxRetentionMillis()));
         assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 0L).containsEntry("index_bytes", 0L);
     }
 

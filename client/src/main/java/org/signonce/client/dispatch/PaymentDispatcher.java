@@ -15,7 +15,7 @@ import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Sends payments to gateways in batches, and reports one outcome for each by its deadline. The same bytes go to another
- * gateway at once if the first is unavailable, and after the hedge delay if it is silent. One timer serves all payments.
+ * gateway at once if the first is unavailable or overloaded, and after the hedge delay if it is silent. One timer serves all payments.
  */
 public final class PaymentDispatcher {
     private static final Duration TICK = Duration.ofMillis(5);
@@ -59,7 +59,9 @@ public final class PaymentDispatcher {
 
         private void finish(PaymentOutcome outcome) {
             finished = true;
-            callback.accept(outcome);
+            // No reversal follows a wallet's spend, and one gateway's refusal does not cover another's attempt.
+            boolean undecided = request.credential() == null && gateways.size() > 1 && !outcome.isAccepted();
+            callback.accept(undecided ? PaymentOutcome.PENDING : outcome);
         }
 
         private void finishAtDeadline() {
@@ -104,6 +106,12 @@ public final class PaymentDispatcher {
         return true;
     }
 
+    private boolean queueHedge(Dispatch dispatch) {
+        boolean queued = hedgeBudget >= 1 && queueAttempt(dispatch);
+        hedgeBudget -= queued ? 1 : 0;
+        return queued;
+    }
+
     private void sendQueued() {
         Map<Endpoint, List<Dispatch>> batches = unsentByGateway;
         unsentByGateway = new LinkedHashMap<>();
@@ -140,8 +148,9 @@ public final class PaymentDispatcher {
             }
             dispatch.finish(outcome);
         } else {
-            boolean retried =
-                    (gatewayFailed || outcome.status() == PaymentOutcome.Status.PENDING) && queueAttempt(dispatch);
+            boolean retried = (gatewayFailed || outcome.status() == PaymentOutcome.Status.PENDING)
+                    ? queueAttempt(dispatch)
+                    : refusal == RefusalCode.OVERLOADED && dispatch.gateways.size() == 1 && queueHedge(dispatch);
             if (!retried && dispatch.unansweredCount == 0) {
                 dispatch.finish(outcome);
             }
@@ -167,8 +176,8 @@ public final class PaymentDispatcher {
                 dispatch.finishAtDeadline();
                 continue;
             }
-            if (nowMillis >= dispatch.hedgeTimeMillis && hedgeBudget >= 1 && queueAttempt(dispatch)) {
-                hedgeBudget--;
+            if (nowMillis >= dispatch.hedgeTimeMillis) {
+                queueHedge(dispatch);
             }
             active.add(dispatch);
         }

@@ -79,10 +79,6 @@ final class IntentLog {
         openIds.remove(intentId);
     }
 
-    int getOpenCount() {
-        return openIds.size();
-    }
-
     /** Runs {@code onDurable} when all entries so far are durable. */
     void awaitDurable(Runnable onDurable) {
         flush();

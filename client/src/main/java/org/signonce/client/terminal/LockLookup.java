@@ -13,7 +13,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Fetches the lock proofs of a recovered intent from the ledger. The log leaves them out, because they are four fifths
+ * Fetches the lock proofs of a reversal from the ledger. The log leaves them out, because they are four fifths
  * of a payment, but a gateway needs them to complete a reversed spend and so return the shopper's money early.
  */
 final class LockLookup {

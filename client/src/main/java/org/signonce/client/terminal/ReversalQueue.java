@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.gateway.GatewayClient;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -22,10 +23,19 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 final class ReversalQueue {
     private static final int MAX_IN_FLIGHT = 1024;
+
+    /** Later reversals wait without their lock proofs, which are most of their memory, and fetch them when sent. */
+    private static final int MAX_QUEUED_WITH_PROOFS = 50_000;
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
     /** One pending reversal. */
-    record Reversal(long intentId, ReversalRequest request, int attemptIndex) {}
+    record Reversal(long intentId, ReversalRequest request, int attemptIndex) {
+        Reversal withLocks(List<ProvenLock> locks) {
+            return new Reversal(
+                    intentId, new ReversalRequest(request.credential(), request.signedSpend(), locks), attemptIndex);
+        }
+    }
 
     private final Environment environment;
     private final GatewayRouter router;
@@ -34,6 +44,10 @@ final class ReversalQueue {
     private final BiConsumer<Reversal, SettlementOutcome> onFinished;
     private final Backoff backoff;
     private final ArrayDeque<Reversal> queue = new ArrayDeque<>();
+
+    /** Counted as in flight, and sent with the next round. */
+    private final List<Reversal> ready = new ArrayList<>();
+
     private int inFlightCount;
     private boolean roundScheduled;
 
@@ -51,25 +65,13 @@ final class ReversalQueue {
     }
 
     void add(long intentId, ReversalRequest request) {
-        enqueue(new Reversal(intentId, request, 0));
-    }
-
-    private void enqueue(Reversal reversal) {
-        ReversalRequest request = reversal.request();
-        if (request.locks().isEmpty()) {
-            lockLookup.fetchLocks(request.signedSpend().spend(), locks -> {
-                var completed = new ReversalRequest(request.credential(), request.signedSpend(), locks);
-                queue.addLast(new Reversal(reversal.intentId(), completed, reversal.attemptIndex()));
-                scheduleRound();
-            });
-        } else {
-            queue.addLast(reversal);
-            scheduleRound();
-        }
+        Reversal reversal = new Reversal(intentId, request, 0);
+        queue.addLast(queue.size() < MAX_QUEUED_WITH_PROOFS ? reversal : reversal.withLocks(List.of()));
+        scheduleRound();
     }
 
     private void scheduleRound() {
-        if (!roundScheduled && !queue.isEmpty() && inFlightCount < MAX_IN_FLIGHT) {
+        if (!roundScheduled && (!ready.isEmpty() || (!queue.isEmpty() && inFlightCount < MAX_IN_FLIGHT))) {
             roundScheduled = true;
             environment.schedule(backoff.nextDelay(), this::sendRound);
         }
@@ -77,18 +79,32 @@ final class ReversalQueue {
 
     private void sendRound() {
         roundScheduled = false;
-        Map<Endpoint, List<Reversal>> batches = new LinkedHashMap<>();
         for (; inFlightCount < MAX_IN_FLIGHT && !queue.isEmpty(); inFlightCount++) {
-            Reversal reversal = queue.removeFirst();
+            prepareReversal(queue.removeFirst());
+        }
+        Map<Endpoint, List<Reversal>> batches = new LinkedHashMap<>();
+        for (Reversal reversal : ready) {
             long partitionKey = reversal.request().signedSpend().spend().partitionKey();
             batches.computeIfAbsent(router.selectGateway(partitionKey, reversal.attemptIndex()), _ -> new ArrayList<>())
                     .add(reversal);
         }
+        ready.clear();
         batches.forEach((gateway, batch) -> client.reversePayments(
                 gateway,
                 batch.stream().map(Reversal::request).toList(),
                 CALL_TIMEOUT,
                 (index, outcome) -> handleOutcome(batch.get(index), outcome)));
+    }
+
+    private void prepareReversal(Reversal reversal) {
+        if (reversal.request().locks().isEmpty()) {
+            lockLookup.fetchLocks(reversal.request().signedSpend().spend(), locks -> {
+                ready.add(reversal.withLocks(locks));
+                scheduleRound();
+            });
+        } else {
+            ready.add(reversal);
+        }
     }
 
     private void handleOutcome(Reversal reversal, SettlementOutcome outcome) {
@@ -101,7 +117,7 @@ final class ReversalQueue {
             backoff.reset();
             onFinished.accept(reversal, outcome);
         } else {
-            enqueue(new Reversal(reversal.intentId(), reversal.request(), reversal.attemptIndex() + 1));
+            queue.addLast(new Reversal(reversal.intentId(), reversal.request(), reversal.attemptIndex() + 1));
         }
         scheduleRound();
     }

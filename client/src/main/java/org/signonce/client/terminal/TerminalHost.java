@@ -31,6 +31,7 @@ import org.signonce.runtime.rpc.Endpoint;
  * it reports it. Every other intent is reversed until the ledger gives a receipt, after a restart too.
  */
 public final class TerminalHost {
+    private static final int MAX_UNDECIDED_TAPS = 100_000;
     private static final Duration REVERSAL_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Environment environment;
@@ -41,6 +42,7 @@ public final class TerminalHost {
     private final PaymentDispatcher dispatcher;
     private final IntentLog intents;
     private final ReversalQueue reversals;
+    private int undecidedTapCount;
     private int pendingReversalCount;
 
     private TerminalHost(
@@ -86,13 +88,16 @@ public final class TerminalHost {
         Arguments.requireInRange("timeout in milliseconds", timeout.toMillis(), 1, PaymentRequest.MAX_TIMEOUT_MILLIS);
         RefusalCode mismatch = tap.checkSpend(payment.spend());
         tap.consumed = true;
-        if (mismatch != null || intents.getOpenCount() >= config.maxOpenIntents()) {
+        if (mismatch != null
+                || undecidedTapCount >= MAX_UNDECIDED_TAPS
+                || pendingReversalCount >= config.maxPendingReversals()) {
             RefusalCode refusal = mismatch != null ? mismatch : RefusalCode.OVERLOADED;
             environment.execute(() -> callback.accept(new TapResult(TapResult.Status.REFUSED, refusal, false)));
             return;
         }
         var attempt = new Tap.Attempt(payment, environment.getMonotonicMillis() + timeout.toMillis(), callback);
         tap.attempt = attempt;
+        undecidedTapCount++;
         attempt.intentId = intents.openIntent(payment.signedSpend(), () -> sendPayment(tap, attempt));
     }
 
@@ -104,6 +109,7 @@ public final class TerminalHost {
             return false;
         }
         tap.attempt = null;
+        undecidedTapCount--;
         if (attempt.dispatch != null) {
             attempt.dispatch.cancel();
         }
@@ -164,6 +170,7 @@ public final class TerminalHost {
 
     private void decideTap(Tap tap, Tap.Attempt attempt, PaymentOutcome outcome) {
         tap.attempt = null;
+        undecidedTapCount--;
         if (outcome.isAccepted()) {
             intents.closeIntent(attempt.intentId, () -> attempt.callback.accept(TapResult.ACCEPTED));
         } else if (outcome.refusal() != null) {

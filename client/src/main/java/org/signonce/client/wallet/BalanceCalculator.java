@@ -30,7 +30,7 @@ final class BalanceCalculator {
             long amount = open.spend().amount();
             boolean consumed = state.isConsumed(open.spend());
             awaitingReclaim -= consumed ? 0 : amount;
-            if (open.transfer() && open.paysOwner()) {
+            if (open.isTransfer() && open.paysOwner()) {
                 pending += amount;
             } else if (!consumed) {
                 unsettled += amount;

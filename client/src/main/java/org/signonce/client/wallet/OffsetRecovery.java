@@ -23,7 +23,8 @@ import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Finds how far a lock that the wallet did not create is signed. It takes the second-highest offset that the lock's
- * guarantors report, so one liar can neither make the wallet skip funds nor hide a certified spend.
+ * guarantors report, so one liar cannot make the wallet skip funds. With fewer than n - k + 2 honest answers the
+ * offset may miss a certified spend; payments of that range are then refused until the ledger shows the spend.
  */
 final class OffsetRecovery {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);

@@ -1,5 +1,6 @@
 package org.signonce.client.wallet;
 
+import java.util.List;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -9,17 +10,35 @@ import org.signonce.protocol.codec.Encodable;
  * A spend that the wallet has signed and that it still tracks. Signatures are deterministic, so signing it again yields
  * the same bytes.
  *
- * @param transfer whether the wallet submits it; otherwise a terminal does
  * @param releaseTimeMillis the estimated ledger time at which it was signed
  */
-record OpenSpend(Spend spend, boolean transfer, long releaseTimeMillis) implements Encodable {
+record OpenSpend(Spend spend, Kind kind, long releaseTimeMillis) implements Encodable {
+    /** The encoding of a kind is its index here. */
+    private static final List<Kind> KINDS = List.of(Kind.PAYMENT, Kind.TRANSFER, Kind.UNDECIDED_TRANSFER);
+
+    enum Kind {
+        /** A terminal submits it. */
+        PAYMENT,
+        /** The wallet submits it. */
+        TRANSFER,
+        /** Refused now, but an earlier attempt may still settle. Only the ledger can tell. */
+        UNDECIDED_TRANSFER
+    }
+
     static OpenSpend readFrom(ByteReader reader) {
-        return new OpenSpend(Spend.readFrom(reader), reader.readBoolean(), reader.readVarint());
+        return new OpenSpend(
+                Spend.readFrom(reader),
+                KINDS.get(reader.readBoundedInt("spend kind", KINDS.size() - 1)),
+                reader.readVarint());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.write(spend).writeBoolean(transfer).writeVarint(releaseTimeMillis);
+        writer.write(spend).writeVarint(KINDS.indexOf(kind)).writeVarint(releaseTimeMillis);
+    }
+
+    boolean isTransfer() {
+        return kind != Kind.PAYMENT;
     }
 
     boolean paysOwner() {

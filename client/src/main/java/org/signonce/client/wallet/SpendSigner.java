@@ -25,12 +25,12 @@ final class SpendSigner {
 
     /** Logs a spend that a terminal submits. */
     Spend createPayment(List<Input> inputs, Payee payee, PaymentId paymentId) {
-        return createSpend(inputs, payee, paymentId, false);
+        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.PAYMENT);
     }
 
     /** Logs a spend that the wallet submits. */
     Spend createTransfer(List<Input> inputs, Payee payee) {
-        return createSpend(inputs, payee, PaymentId.createRandom(0, environment.getRandom()), true);
+        return createSpend(inputs, payee, PaymentId.createRandom(0, environment.getRandom()), OpenSpend.Kind.TRANSFER);
     }
 
     /** Returns the same bytes on every call for a logged spend whose locks the wallet still holds. */
@@ -45,11 +45,11 @@ final class SpendSigner {
         return store.clock.estimateTimeMillis(environment.getWallMillis());
     }
 
-    private Spend createSpend(List<Input> inputs, Payee payee, PaymentId paymentId, boolean transfer) {
+    private Spend createSpend(List<Input> inputs, Payee payee, PaymentId paymentId, OpenSpend.Kind kind) {
         WalletState state = store.state;
         int committeeId = state.getLock(inputs.getFirst()).lock.committeeId();
         Spend spend = new Spend(state.networkId, state.owner, committeeId, inputs, payee, paymentId);
-        store.appendSpend(new OpenSpend(spend, transfer, estimateTimeMillis()));
+        store.appendSpend(new OpenSpend(spend, kind, estimateTimeMillis()));
         return spend;
     }
 }

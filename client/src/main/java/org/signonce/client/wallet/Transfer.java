@@ -9,7 +9,7 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 /**
  * A payment to another wallet.
  *
- * @param certificate the proof for the recipient, or null while the transfer is pending. The sending wallet repeats a
+ * @param certificate the proof for the recipient, or null while the transfer is pending. It may still settle, and the wallet tracks a
  *     pending transfer until it is confirmed or its range is reclaimed; do not send it again.
  */
 public record Transfer(Spend spend, @Nullable Certificate certificate) {

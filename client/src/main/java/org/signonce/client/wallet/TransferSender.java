@@ -29,6 +29,8 @@ final class TransferSender {
     private final PaymentDispatcher dispatcher;
     private final Map<Spend, CompletableFuture<PaymentOutcome>> outcomeBySpend = new HashMap<>();
 
+    private record Answer(PaymentOutcome outcome, int attemptIndex) {}
+
     TransferSender(Environment environment, NetworkDirectory directory, WalletStore store, SpendSigner signer) {
         this.environment = environment;
         this.store = store;
@@ -37,43 +39,53 @@ final class TransferSender {
                 new PaymentDispatcher(environment, new GatewayRouter(environment, directory, null), HEDGE_DELAY_MILLIS);
     }
 
-    /** Completes with {@code ACCEPTED}, a final refusal, or {@code PENDING} after a bounded number of attempts. */
-    CompletableFuture<PaymentOutcome> send(Spend spend) {
+    /**
+     * Completes with {@code ACCEPTED}, with a refusal if the spend can never settle, or with {@code PENDING}.
+     *
+     * @param firstSubmission whether the spend has never been sent; only the refusal of its first attempt is final
+     */
+    CompletableFuture<PaymentOutcome> send(Spend spend, boolean firstSubmission) {
         CompletableFuture<PaymentOutcome> running = outcomeBySpend.get(spend);
         if (running != null) {
             return running;
         }
         Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2), environment.getRandom());
         CompletableFuture<PaymentOutcome> outcome = signer.release(spend)
-                .thenCompose(payment -> Futures.<PaymentOutcome>capture(
-                        callback -> attemptSend(payment, backoff, MAX_ATTEMPTS, callback)))
-                .thenApply(result -> finishSend(spend, result));
+                .thenCompose(payment -> Futures.<Answer>capture(callback -> attemptSend(payment, backoff, 0, callback)))
+                .thenApply(
+                        answer -> finishSend(spend, answer.outcome(), firstSubmission && answer.attemptIndex() == 0));
         outcomeBySpend.put(spend, outcome);
         return outcome;
     }
 
-    private void attemptSend(Payment payment, Backoff backoff, int attemptCount, Consumer<PaymentOutcome> callback) {
+    private void attemptSend(Payment payment, Backoff backoff, int attemptIndex, Consumer<Answer> callback) {
         PaymentRequest request =
                 PaymentRequest.ofWallet(payment, ATTEMPT_TIMEOUT_MILLIS).withCertificate();
         dispatcher.dispatch(request, environment.getMonotonicMillis() + ATTEMPT_TIMEOUT_MILLIS, outcome -> {
             RefusalCode refusal = outcome.refusal();
             if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
-                callback.accept(outcome);
-            } else if (attemptCount == 1) {
-                callback.accept(PaymentOutcome.PENDING);
+                callback.accept(new Answer(outcome, attemptIndex));
+            } else if (attemptIndex + 1 == MAX_ATTEMPTS) {
+                callback.accept(new Answer(PaymentOutcome.PENDING, attemptIndex));
             } else {
                 environment.schedule(
-                        backoff.nextDelay(), () -> attemptSend(payment, backoff, attemptCount - 1, callback));
+                        backoff.nextDelay(), () -> attemptSend(payment, backoff, attemptIndex + 1, callback));
             }
         });
     }
 
-    private PaymentOutcome finishSend(Spend spend, PaymentOutcome outcome) {
+    private PaymentOutcome finishSend(Spend spend, PaymentOutcome outcome, boolean onlyAttempt) {
         outcomeBySpend.remove(spend);
-        if (outcome.refusal() != null) {
-            store.state.removeSpend(spend);
-            store.saveCheckpoint();
+        if (outcome.refusal() == null) {
+            return outcome;
         }
-        return outcome;
+        // A transfer to the owner needs no tracking: if it settles after all, a refresh finds its funds.
+        store.state.openSpends.computeIfPresent(
+                spend.paymentId(),
+                (_, open) -> onlyAttempt || open.paysOwner()
+                        ? null
+                        : new OpenSpend(spend, OpenSpend.Kind.UNDECIDED_TRANSFER, open.releaseTimeMillis()));
+        store.saveCheckpoint();
+        return onlyAttempt ? outcome : PaymentOutcome.PENDING;
     }
 }

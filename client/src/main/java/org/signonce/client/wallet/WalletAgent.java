@@ -98,8 +98,13 @@ public final class WalletAgent {
     public CompletableFuture<Transfer> send(PublicKey recipient, long amount) {
         return run(() -> {
             Arguments.requirePositive("amount", amount);
-            Spend spend = signer.createTransfer(selectInputs(amount), new Payee.NewLock(createTerms(recipient)));
-            return transfers.send(spend).thenApply(outcome -> Transfer.of(spend, outcome));
+            List<Input> inputs = selectInputs(amount);
+            // A receiver accepts the spend only before this limit, which bounds the effect of a fast wall clock.
+            long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis()
+                    - schedule.parameters().acceptMarginMillis();
+            LockTerms terms = createTerms(recipient, Math.min(signer.estimateTimeMillis(), limitMillis));
+            Spend spend = signer.createTransfer(inputs, new Payee.NewLock(terms));
+            return transfers.send(spend, true).thenApply(outcome -> Transfer.of(spend, outcome));
         });
     }
 
@@ -107,7 +112,9 @@ public final class WalletAgent {
     public CompletableFuture<Lock> fund(long amount) {
         return runLedgerTask(() -> {
             Arguments.requirePositive("amount", amount);
-            return readLedger().thenCompose(_ -> funder.fundLock(createTerms(state.owner), amount));
+            return readLedger()
+                    .thenCompose(
+                            _ -> funder.fundLock(createTerms(state.owner, store.clock.ledgerTimeMillis()), amount));
         });
     }
 
@@ -163,12 +170,11 @@ public final class WalletAgent {
                 "amount=%d needs more than %d locks or more than one committee".formatted(amount, Spend.MAX_INPUTS));
     }
 
-    private LockTerms createTerms(PublicKey owner) {
-        // The last ledger time, not an estimate: a wall clock far ahead would lock the funds for too long.
+    private LockTerms createTerms(PublicKey owner, long timeMillis) {
         return new LockTerms(
                 owner,
                 committees.selectCommittee(state, config.preferredCommitteeId()),
-                store.clock.ledgerTimeMillis() + schedule.parameters().lockLifetimeMillis());
+                timeMillis + schedule.parameters().lockLifetimeMillis());
     }
 
     private CompletableFuture<Void> readLedger() {
@@ -180,15 +186,15 @@ public final class WalletAgent {
     private CompletableFuture<?> maintainLocks() {
         long timeMillis = store.clock.ledgerTimeMillis();
         recoverUnusedRanges(timeMillis);
-        LockTerms terms = createTerms(state.owner);
+        LockTerms terms = createTerms(state.owner, timeMillis);
         new RenewalPlanner(state, schedule, committees)
                 .planStep(
                         terms.committeeId(),
                         timeMillis,
                         inputs -> signer.createTransfer(inputs, new Payee.NewLock(terms)));
-        var sends = state.listTransfers().stream()
+        var sends = state.listActiveTransfers().stream()
                 .filter(open -> !state.isConsumed(open.spend()))
-                .map(open -> transfers.send(open.spend()))
+                .map(open -> transfers.send(open.spend(), false))
                 .toList();
         var reclaims = funder.queueReclaims(state.locks.values().stream()
                 .filter(held -> schedule.isDueForRenewal(held.lock, timeMillis))
@@ -203,12 +209,12 @@ public final class WalletAgent {
     /** Spends to the wallet's account each payment that had time to reach the ledger and did not. */
     private void recoverUnusedRanges(long timeMillis) {
         for (OpenSpend open : List.copyOf(state.openSpends.values())) {
-            if (open.transfer()) {
+            if (open.isTransfer()) {
                 continue;
             }
             if (open.releaseTimeMillis() > signer.estimateTimeMillis() + schedule.getRecoveryDelayMillis()) {
                 // The estimate ran ahead of ledger time, through a clock step or a ledger stall.
-                state.openSpends.put(open.spend().paymentId(), new OpenSpend(open.spend(), false, timeMillis));
+                state.openSpends.put(open.spend().paymentId(), new OpenSpend(open.spend(), open.kind(), timeMillis));
             } else if (timeMillis - open.releaseTimeMillis() >= schedule.getRecoveryDelayMillis()) {
                 state.removeSpend(open.spend());
                 if (!state.isConsumed(open.spend())) {
@@ -249,8 +255,9 @@ public final class WalletAgent {
         long idleMillis = environment.getMonotonicMillis() - lastMaintenanceMillis;
         return balance.pending() > 0
                 || needsTopUp(balance)
-                || !state.listTransfers().isEmpty()
-                || (!state.openSpends.isEmpty() && idleMillis >= schedule.getRecoveryDelayMillis())
+                || !state.listActiveTransfers().isEmpty()
+                || (state.openSpends.values().stream().anyMatch(open -> !open.isTransfer())
+                        && idleMillis >= schedule.getRecoveryDelayMillis())
                 || idleMillis >= schedule.getIdleIntervalMillis();
     }
 

@@ -72,7 +72,7 @@ final class WalletState implements Encodable {
         openSpends.put(open.spend().paymentId(), open);
         if (openSpends.size() > MAX_OPEN_SPENDS) {
             openSpends.values().stream()
-                    .filter(oldest -> !oldest.transfer())
+                    .filter(oldest -> !oldest.isTransfer())
                     .findFirst()
                     .ifPresent(oldest -> removeSpend(oldest.spend()));
         }
@@ -83,7 +83,14 @@ final class WalletState implements Encodable {
     }
 
     List<OpenSpend> listTransfers() {
-        return openSpends.values().stream().filter(OpenSpend::transfer).toList();
+        return openSpends.values().stream().filter(OpenSpend::isTransfer).toList();
+    }
+
+    /** Returns the transfers that the wallet still submits. */
+    List<OpenSpend> listActiveTransfers() {
+        return openSpends.values().stream()
+                .filter(open -> open.kind() == OpenSpend.Kind.TRANSFER)
+                .toList();
     }
 
     boolean holdsLocks(Spend spend) {

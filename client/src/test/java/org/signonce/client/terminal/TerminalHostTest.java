@@ -158,6 +158,14 @@ class TerminalHostTest {
     }
 
     @Test
+    void triesOneOtherGatewayAfterAnOverloadRefusal() {
+        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
+
+        assertThat(tapOnce().refusal()).isEqualTo(RefusalCode.OVERLOADED);
+        assertThat(gateways.submissions).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
     void acceptsWithAnyOneGatewayAlive() {
         for (int aliveIndex = 0; aliveIndex < 3; aliveIndex++) {
             startSimulation(aliveIndex);
@@ -199,7 +207,7 @@ class TerminalHostTest {
     }
 
     @Test
-    void refusesWithoutAnIntentWhenTooManyAreOpen() {
+    void refusesWithoutAnIntentWhenTooManyReversalsArePending() {
         config = new TerminalConfig(null, 100, 0, 2, 0, 0);
         restartAfterPowerLoss();
         gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.CONFLICT);
@@ -209,6 +217,28 @@ class TerminalHostTest {
 
         assertThat(tapOnce()).isEqualTo(new TapResult(TapResult.Status.REFUSED, RefusalCode.OVERLOADED, false));
         assertThat(gateways.submissions).hasSize(2);
+    }
+
+    @Test
+    void keepsAcceptingWithALargeReversalBacklogAndDrainsItAfterwards() {
+        gateways.paymentOutcome = PaymentOutcome.TIMED_OUT;
+        gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.UNAVAILABLE);
+        machine.setSegmentBytes(1 << 20);
+        restartAfterPowerLoss();
+        for (int round = 0; round < 110; round++) {
+            for (int index = 0; index < 1_000; index++) {
+                Tap tap = host.beginTap(credential, FARE);
+                host.submit(tap, pay(tap.getInvoice()), TIMEOUT, _ -> {});
+            }
+            simulation.runFor(Duration.ofMillis(20));
+        }
+        gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
+        assertThat(host.getPendingReversalCount()).isEqualTo(110_000);
+        assertThat(tapOnce().isAccepted()).isTrue();
+
+        gateways.reversalOutcome = SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
+        simulation.runUntil(() -> host.getPendingReversalCount() == 0, Duration.ofHours(1));
+        assertThat(new HashSet<>(gateways.listReversedIds())).hasSize(110_000);
     }
 
     @Test

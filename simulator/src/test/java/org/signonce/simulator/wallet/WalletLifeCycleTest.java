@@ -15,6 +15,7 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.simulator.network.Scenario;
 import org.signonce.simulator.network.Scenario.Behaviour;
 
@@ -109,7 +110,7 @@ class WalletLifeCycleTest {
         restored.awaitBalance(balance -> balance.spendable() == 1_000, Duration.ofSeconds(10));
     }
 
-    /** The first certificate has left the watchtowers' index, so the evidence needs the ledger's copy. */
+    /** The watchtowers restart after the first certificate, so the evidence needs the ledger's copy. */
     @Test
     void movesToAHealthyCommitteeAfterAVoteAgainstALongSettledCertificateConvictsAnOperator() {
         Shop shop = new Shop(1, Scenario.createScripted(2, Behaviour.EQUIVOCATING, 400_000));
@@ -123,7 +124,14 @@ class WalletLifeCycleTest {
         shop.isolate("operator-3", "operator-4");
         Payment settled = cheat.payAccepted(100);
         shop.simulation.getNetwork().heal();
-        shop.runBatches(30);
+        shop.runBatches(10);
+        shop.testbed
+                .directory
+                .watchtowerGroups()
+                .getFirst()
+                .members()
+                .forEach(member -> shop.testbed.getMachine(member).kill());
+        shop.runBatches(20);
 
         // Operator 0 votes, and operators 1 and 2 refuse.
         shop.isolate("operator-3", "operator-4");
@@ -160,6 +168,29 @@ class WalletLifeCycleTest {
         assertThat(device.awaitBalance(balance -> balance.pending() == 0, Duration.ofSeconds(30))
                         .spendable())
                 .isEqualTo(700);
+    }
+
+    /** The lock stops being acceptable between the first attempt, whose replies are lost, and a later one. */
+    @Test
+    void neverReportsARefusalForATransferThatAnEarlierAttemptSettled() {
+        Shop shop = new Shop(1, Scenario.createScripted(1, Behaviour.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device recipient = shop.createWallet(Shop.MANUAL);
+        long expiryMillis =
+                sender.wallet.getBalance().locks().getFirst().fallbackTimeMillis() - Scenario.ACCEPT_MARGIN_MILLIS;
+        shop.simulation.runFor(Duration.ofMillis(expiryMillis - 5_000 - shop.simulation.getWallMillis()));
+        shop.simulation
+                .getNetwork()
+                .dropMessages(message -> !message.isRequest()
+                        && message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                        && shop.simulation.getWallMillis() < expiryMillis);
+
+        assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400))
+                        .spend()
+                        .amount())
+                .isEqualTo(400);
+        recipient.awaitBalance(balance -> balance.spendable() == 400, Duration.ofSeconds(5));
+        sender.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(5));
     }
 
     @Test
