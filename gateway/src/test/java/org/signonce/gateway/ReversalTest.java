@@ -130,6 +130,22 @@ class ReversalTest {
     }
 
     @Test
+    void racesThatWaitForASilentOperatorDoNotDelayOtherCompletions() {
+        fixture.setBehaviour(Behaviour.SILENT, 0);
+        for (int count = 0; count < 300; count++) {
+            Payment raced = payer.signPayment();
+            Spend rival = payer.signConflict(raced).spend();
+            fixture.guarantors.subList(3, 5).forEach(guarantor -> guarantor.tryRecord(rival));
+            fixture.reversePayment(0, new ReversalRequest(fixture.terminal, raced));
+        }
+
+        reverse(fixture.terminal);
+
+        fixture.runBatches(2);
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @Test
     void refundsAreIdempotentAndLimitedToThePrice() {
         assertThat(refund(apiKey, 1, 100).refusal()).isEqualTo(RefusalCode.NOT_SETTLED);
         fixture.submitPayment(payment);

@@ -68,6 +68,9 @@ public class CertificateRequest {
         return false;
     }
 
+    /** Runs after each vote or final refusal, with the number of operators that have given one. */
+    protected void onFinalAnswer(int answerCount) {}
+
     final boolean isDecided() {
         return certificate != null || refusal != null;
     }
@@ -84,6 +87,7 @@ public class CertificateRequest {
     final void addVote(int member, Vote vote) {
         votedMask |= 1 << member;
         votes.add(vote);
+        onFinalAnswer(Integer.bitCount(votedMask | finalRefusalMask));
     }
 
     final void addRefusal(int member, RefusalCode code) {
@@ -92,6 +96,7 @@ public class CertificateRequest {
         if (!code.isRetryable()) {
             finalRefusalMask |= 1 << member;
             firstFinalRefusal = firstFinalRefusal == null ? code : firstFinalRefusal;
+            onFinalAnswer(Integer.bitCount(votedMask | finalRefusalMask));
         }
     }
 }

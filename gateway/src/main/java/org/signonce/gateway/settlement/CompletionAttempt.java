@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionPurpose;
@@ -30,12 +31,14 @@ final class CompletionAttempt {
     private final Receiver receiver;
     private final LedgerClient ledger;
     private final CertificateStore certificates;
+    private final Runnable onAnswered;
     private final Consumer<Result> callback;
     private final List<CertificateRequest> requests = new ArrayList<>();
     private final List<ReversedSpend> unanswered = new ArrayList<>();
     private final List<ReversedSpend> contested = new ArrayList<>();
     private int unprovenCount;
     private int runningCount;
+    private int answeredCount;
 
     /**
      * The spends that need another attempt. The others are stored, invalid, or can never get a quorum.
@@ -45,12 +48,15 @@ final class CompletionAttempt {
      */
     record Result(List<ReversedSpend> unanswered, List<ReversedSpend> contested) {}
 
+    /** {@code onAnswered} runs once a quorum of operators has answered for every spend, whether or not it voted. */
     CompletionAttempt(
             Metrics metrics,
             Receiver receiver,
             LedgerClient ledger,
             CertificateStore certificates,
+            Runnable onAnswered,
             Consumer<Result> callback) {
+        this.onAnswered = onAnswered;
         this.metrics = metrics;
         this.receiver = receiver;
         this.ledger = ledger;
@@ -77,7 +83,7 @@ final class CompletionAttempt {
     private void fetchLocks(ReversedSpend reversed, List<ProvenLock> locks) {
         Spend spend = reversed.signedSpend().spend();
         if (locks.size() == spend.inputs().size()) {
-            requests.add(new CertificateRequest(new Payment(reversed.signedSpend(), locks), 0));
+            requests.add(new CompletionRequest(new Payment(reversed.signedSpend(), locks)));
             finishFetch();
             return;
         }
@@ -131,10 +137,13 @@ final class CompletionAttempt {
     }
 
     private boolean isContested(CertificateRequest request) {
-        Committee committee = receiver.getRegistry()
-                .findCommittee(request.getPayment().spend().committeeId());
+        Committee committee = findCommittee(request);
         return committee != null
                 && request.getFinalRefusalCount() >= Math.max(1, committee.size() - committee.threshold());
+    }
+
+    private @Nullable Committee findCommittee(CertificateRequest request) {
+        return receiver.getRegistry().findCommittee(request.getPayment().spend().committeeId());
     }
 
     private void finishRequests(int count) {
@@ -147,5 +156,19 @@ final class CompletionAttempt {
     private static ReversedSpend toReversedSpend(CertificateRequest request) {
         return new ReversedSpend(
                 request.getPayment().signedSpend(), request.getPayment().locks());
+    }
+
+    private final class CompletionRequest extends CertificateRequest {
+        CompletionRequest(Payment payment) {
+            super(payment, 0);
+        }
+
+        @Override
+        protected void onFinalAnswer(int answerCount) {
+            Committee committee = findCommittee(this);
+            if (committee != null && answerCount == committee.threshold() && ++answeredCount == requests.size()) {
+                onAnswered.run();
+            }
+        }
     }
 }

@@ -16,7 +16,7 @@ final class CompletionWindow {
     private static final int ENTRY_OVERHEAD_BYTES = 8 << 10;
 
     private static final long MAX_FAST_MILLIS = 100;
-    /** An attempt that waits for a silent operator uses no capacity, so it leaves the window after this time. */
+    /** An attempt that waits for silent operators uses no capacity, so it leaves the window after this time. */
     private static final Duration MAX_SLOT_TIME = Duration.ofMillis(250);
 
     private final Environment environment;
@@ -51,7 +51,7 @@ final class CompletionWindow {
             this.bytes = bytes;
         }
 
-        /** Only an attempt that got votes, as {@code hasProgress} says, shows that there is spare capacity. */
+        /** Only an attempt that got answers, as {@code hasProgress} says, shows that there is spare capacity. */
         void release(boolean hasProgress) {
             // With no payment to delay, a longer queue is harmless.
             long maxFastMillis = admission.getInFlightCount() == 0 ? MAX_SLOT_TIME.toMillis() - 1 : MAX_FAST_MILLIS;

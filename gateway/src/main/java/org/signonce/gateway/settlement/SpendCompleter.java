@@ -39,8 +39,8 @@ public final class SpendCompleter implements Outbox.Processor {
     private final AdmissionControl admission;
     private final Map<Integer, CommitteeQueue> queuesByCommittee = new HashMap<>();
 
-    /** {@code isDue} tells whether the batch's delay has passed. */
-    private record Task(OutboxEntry entry, boolean isDue) {}
+    /** {@code isRetry} is true once the entry has waited for a delay. */
+    private record Task(OutboxEntry entry, boolean isRetry) {}
 
     public SpendCompleter(
             Environment environment,
@@ -113,22 +113,25 @@ public final class SpendCompleter implements Outbox.Processor {
 
     /** The entries of one committee, whose outage must not hold up the others. */
     private final class CommitteeQueue {
-        private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+        private final ArrayDeque<Task> newTasks = new ArrayDeque<>();
+        /** These wait for the new tasks, so that raced spends cannot delay honest ones. */
+        private final ArrayDeque<Task> retryTasks = new ArrayDeque<>();
+
         private final CompletionWindow window = new CompletionWindow(environment, admission, this::startTasks);
         private boolean isPaused;
 
         void addTask(Task task) {
-            tasks.addLast(task);
+            (task.isRetry ? retryTasks : newTasks).addLast(task);
             environment.execute(this::startTasks);
         }
 
         private void startTasks() {
-            while (!isPaused && !tasks.isEmpty() && window.hasRoom()) {
+            while (!isPaused && !(newTasks.isEmpty() && retryTasks.isEmpty()) && window.hasRoom()) {
                 if (!certificates.isWritable()) {
                     pause();
                     return;
                 }
-                startTask(tasks.removeFirst());
+                startTask((newTasks.isEmpty() ? retryTasks : newTasks).removeFirst());
                 if (admission.isCongested()) {
                     pause();
                 }
@@ -139,16 +142,21 @@ public final class SpendCompleter implements Outbox.Processor {
             CompletionWindow.Slot slot = window.acquireSlot(task.entry.getPayloadBytes());
             outbox.readPayload(task.entry, payload -> {
                 CompletionBatch batch = CompletionBatch.CODEC.decode(networkId, payload);
-                if (batch.delayMillis() > 0 && !task.isDue) {
+                if (batch.delayMillis() > 0 && !task.isRetry) {
                     slot.release(false);
                     retryLater(task.entry, Duration.ofMillis(batch.delayMillis()));
                     return;
                 }
-                new CompletionAttempt(environment.getMetrics(), receiver, ledger, certificates, result -> {
-                            slot.release(
-                                    result.unanswered().size() < batch.spends().size());
-                            handleResult(task.entry, batch, result);
-                        })
+                new CompletionAttempt(
+                                environment.getMetrics(),
+                                receiver,
+                                ledger,
+                                certificates,
+                                () -> slot.release(true),
+                                result -> {
+                                    slot.release(false);
+                                    handleResult(task.entry, batch, result);
+                                })
                         .start(batch.spends());
             });
         }
