@@ -1,23 +1,25 @@
 package org.signonce.protocol.crypto;
 
-import static org.signonce.protocol.crypto.VectorField.HALF_LIMB;
 import static org.signonce.protocol.crypto.VectorField.LANES;
 import static org.signonce.protocol.crypto.VectorField.LIMBS;
-import static org.signonce.protocol.crypto.VectorField.LIMB_BITS;
-import static org.signonce.protocol.crypto.VectorField.LIMB_MASK;
+import static org.signonce.protocol.crypto.VectorField.getExponent;
 
 import java.math.BigInteger;
+import java.util.stream.IntStream;
 
 /** Reads and writes single lanes of {@link VectorField} elements. */
 final class FieldLanes {
     static final BigInteger MODULUS = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
+    private static final double[] UNITS = IntStream.range(0, LIMBS)
+            .mapToDouble(limb -> Math.scalb(1.0, getExponent(limb)))
+            .toArray();
 
     private FieldLanes() {}
 
     /** Returns the element of magnitude 1 that holds {@code value} in every lane. */
-    static long[] createConstant(BigInteger value) {
+    static double[] createConstant(BigInteger value) {
         BigInteger reduced = value.mod(MODULUS);
-        long[] element = VectorField.allocate();
+        double[] element = VectorField.allocate();
         for (int lane = 0; lane < LANES; lane++) {
             set(
                     element,
@@ -31,62 +33,69 @@ final class FieldLanes {
     }
 
     /** Sets a lane, with magnitude 1, to the low 255 bits of four words, least significant first. */
-    static void set(long[] element, int lane, long word0, long word1, long word2, long word3) {
-        long[] limbs = {
-            word0, word0 >>> 51 | word1 << 13, word1 >>> 38 | word2 << 26, word2 >>> 25 | word3 << 39, word3 >>> 12
+    static void set(double[] element, int lane, long word0, long word1, long word2, long word3) {
+        long[] limbs = {word0, word0 >>> 43 | word1 << 21, word1 >>> 21, word2, word2 >>> 42 | word3 << 22, word3 >>> 21
         };
         long carry = 0;
         for (int limb = 0; limb < LIMBS; limb++) {
-            long value = (limbs[limb] & LIMB_MASK) + carry;
-            carry = (value + HALF_LIMB) >> LIMB_BITS;
-            element[limb * LANES + lane] = value - (carry << LIMB_BITS);
+            int width = getWidth(limb);
+            long value = (limbs[limb] & getMask(limb)) + carry;
+            carry = (value + (1L << (width - 1))) >> width;
+            element[limb * LANES + lane] = (double) (value - (carry << width)) * UNITS[limb];
         }
-        element[lane] += 19 * carry;
+        element[lane] += (double) (19 * carry);
     }
 
-    static void copy(long[] result, long[] value, int lane) {
+    private static int getWidth(int limb) {
+        return getExponent(limb + 1) - getExponent(limb);
+    }
+
+    private static long getMask(int limb) {
+        return (1L << getWidth(limb)) - 1;
+    }
+
+    static void copy(double[] result, double[] value, int lane) {
         for (int index = lane; index < result.length; index += LANES) {
             result[index] = value[index];
         }
     }
 
-    static void negate(long[] element, int lane) {
+    static void negate(double[] element, int lane) {
         for (int index = lane; index < element.length; index += LANES) {
             element[index] = -element[index];
         }
     }
 
-    static boolean isZero(long[] element, int lane) {
+    static boolean isZero(double[] element, int lane) {
         long[] limbs = getCanonicalLimbs(element, lane);
-        return (limbs[0] | limbs[1] | limbs[2] | limbs[3] | limbs[4]) == 0;
+        return (limbs[0] | limbs[1] | limbs[2] | limbs[3] | limbs[4] | limbs[5]) == 0;
     }
 
-    static boolean isOdd(long[] element, int lane) {
+    static boolean isOdd(double[] element, int lane) {
         return (getCanonicalLimbs(element, lane)[0] & 1) == 1;
     }
 
-    /** Returns the unsigned limbs of the representative in {@code [0, MODULUS)}. */
-    static long[] getCanonicalLimbs(long[] element, int lane) {
+    /** Returns the unsigned, unscaled limbs of the representative in {@code [0, MODULUS)}. */
+    static long[] getCanonicalLimbs(double[] element, int lane) {
         long[] limbs = new long[LIMBS];
         for (int limb = 0; limb < LIMBS; limb++) {
-            limbs[limb] = element[limb * LANES + lane];
+            limbs[limb] = (long) (element[limb * LANES + lane] / UNITS[limb]);
         }
         for (long overflow = propagateCarries(limbs); overflow != 0; overflow = propagateCarries(limbs)) {
             limbs[0] += 19 * overflow;
         }
-        // The value is now in [0, 2^255); the 19 values from MODULUS up remain to be reduced.
-        if (limbs[0] > LIMB_MASK - 19 && (limbs[1] & limbs[2] & limbs[3] & limbs[4]) == LIMB_MASK) {
-            return new long[] {limbs[0] - (LIMB_MASK - 18), 0, 0, 0, 0};
-        }
-        return limbs;
+        // The value is now below 2^255. It is at least MODULUS exactly if adding 19 overflows.
+        long[] reduced = limbs.clone();
+        reduced[0] += 19;
+        return propagateCarries(reduced) == 0 ? limbs : reduced;
     }
 
     private static long propagateCarries(long[] limbs) {
         long carry = 0;
         for (int limb = 0; limb < LIMBS; limb++) {
             long value = limbs[limb] + carry;
-            limbs[limb] = value & LIMB_MASK;
-            carry = value >> LIMB_BITS;
+            limbs[limb] = value & getMask(limb);
+            carry = value >> getWidth(limb);
         }
         return carry;
     }

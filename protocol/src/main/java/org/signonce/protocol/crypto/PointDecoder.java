@@ -11,16 +11,16 @@ import java.math.BigInteger;
 
 /** Decompresses one point per lane, as in RFC 8032, section 5.1.3. Not thread-safe. */
 final class PointDecoder {
-    private static final long[] D = FieldLanes.createConstant(VectorPoint.CURVE_D);
-    private static final long[] SQRT_MINUS_ONE =
+    private static final double[] D = FieldLanes.createConstant(VectorPoint.CURVE_D);
+    private static final double[] SQRT_MINUS_ONE =
             FieldLanes.createConstant(BigInteger.TWO.modPow(FieldLanes.MODULUS.shiftRight(2), FieldLanes.MODULUS));
 
-    private final long[] numerator = allocate();
-    private final long[] denominator = allocate();
-    private final long[] base = allocate();
-    private final long[] first = allocate();
-    private final long[] second = allocate();
-    private final long[] third = allocate();
+    private final double[] numerator = allocate();
+    private final double[] denominator = allocate();
+    private final double[] base = allocate();
+    private final double[] first = allocate();
+    private final double[] second = allocate();
+    private final double[] third = allocate();
 
     /**
      * Decodes one encoding per lane, each with a y below the modulus. Returns the bit mask of the lanes that are not on the
@@ -50,7 +50,7 @@ final class PointDecoder {
     }
 
     /** Solves x^2 = (y^2 - 1) / (d y^2 + 1) and returns the mask of the lanes without a solution. */
-    private int solveForX(long[] x, long[] y) {
+    private int solveForX(double[] x, double[] y) {
         square(first, y);
         subtract(numerator, first, VectorPoint.ONE);
         multiply(denominator, first, D);
@@ -76,7 +76,7 @@ final class PointDecoder {
     }
 
     /** Computes base^(2^252 - 3). Each comment gives the n for which the line's result is base^(2^n - 1). */
-    private void raiseToRootExponent(long[] result) {
+    private void raiseToRootExponent(double[] result) {
         squareThenMultiply(first, base, 1, base); // 2
         squareThenMultiply(second, first, 2, first); // 4
         squareThenMultiply(first, second, 1, base); // 5
@@ -91,7 +91,7 @@ final class PointDecoder {
     }
 
     /** {@code result} must not alias {@code factor}. */
-    private void squareThenMultiply(long[] result, long[] value, int squaringCount, long[] factor) {
+    private void squareThenMultiply(double[] result, double[] value, int squaringCount, double[] factor) {
         square(result, value);
         for (int index = 1; index < squaringCount; index++) {
             square(result, result);

@@ -6,7 +6,7 @@ import java.util.List;
 /** Verifies many signatures together. Each result equals that of {@link PublicKey#verify}. Not thread-safe. */
 public final class SignatureBatch {
     /** Below this size, the doublings that a batch shares cost more than single verifications. */
-    private static final int MIN_VECTOR_BATCH_SIZE = 4;
+    private static final int MIN_VECTOR_BATCH_SIZE = 6;
 
     private static final ThreadLocal<VectorBatchVerifier> VERIFIER =
             ThreadLocal.withInitial(() -> new VectorBatchVerifier());

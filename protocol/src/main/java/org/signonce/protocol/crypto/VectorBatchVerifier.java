@@ -20,7 +20,7 @@ import org.signonce.protocol.Arguments;
  * failure leaves the other lanes proven. Not thread-safe.
  */
 final class VectorBatchVerifier {
-    /** The tables of this many signatures (700 kB) fit in a second-level cache. */
+    /** The tables of this many signatures (840 kB) fit in a second-level cache. */
     static final int MAX_BATCH_SIZE = 128;
 
     private static final BigInteger GROUP_ORDER =

@@ -1,177 +1,253 @@
 package org.signonce.protocol.crypto;
 
-import static jdk.incubator.vector.VectorOperators.ASHR;
-import static jdk.incubator.vector.VectorOperators.LSHL;
-
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Arithmetic modulo 2^255 - 19 on one independent element per vector lane. It is variable-time, for public values only.
+ * It uses doubles because fused multiply-add is the only wide multiplication that AVX2, AVX-512 and NEON all offer to Java.
  *
- * <p>An element is a {@code long[5 * LANES]} of signed radix-2^51 limbs, limb {@code i} of lane {@code j} at {@code i *
- * LANES + j}. An element has magnitude m if no limb exceeds m * (2^50 + 2^17) in absolute value. Products have magnitude 1,
- * sums add magnitudes, and the magnitudes of two factors must multiply to at most 16.
+ * <p>An element is the sum of six signed limbs; limb i of lane j is at index {@code i * LANES + j}. Limb i is a multiple of
+ * 2^e(i), where e(i) = ceil(42.5 * i). An element has magnitude m if |limb i| <= m * (2^(e(i+1) - 1) + 2^(e(i) + 16)).
+ * Products have magnitude 1, sums add magnitudes, and the magnitudes of two factors must multiply to at most 16.
  *
- * <p>Java has no widening vector multiplication, so each column sum S of a product is computed twice: exactly modulo
- * 2^64, and approximately in doubles. |S| is at most 77 * 16.01 * 2^100 < 2^111, so a sum that starts at 1.5 * 2^112 keeps
- * its exponent and has the unit 2^60: its mantissa is a quotient q. Five roundings of 2^59 and the rounding of the
- * factors by 19 (below 2^58 in all) give |S - q * 2^60| < 2^62, so that remainder follows exactly from S modulo 2^64.
+ * <p>Every step is exact. Column k of a product, in units of 2^e(k+1), is below 78 * 2^41 * 16.01 < 2^52. So a sum that starts
+ * at 1.5 * 2^54 units keeps its exponent and rounds each term to 4 units, and a second fused multiply-add recovers that
+ * rounding error. In units of 2^e(k), a column's errors (below 2^47) and the previous column's rounded sum (below 114 * 2^41 *
+ * 16.01) add up to an integer below 2^53.
  *
- * <p>The methods are straight-line and pass only arrays, because a vector that crosses a call which is not inlined is
+ * <p>{@link #multiply} is straight-line and passes only arrays, because a vector that crosses a call which is not inlined is
  * allocated on the heap. Results may alias operands.
  */
 final class VectorField {
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
 
-    static final int LANES = LONGS.length();
-    static final int LIMBS = 5;
-    static final int LIMB_BITS = 51;
-    static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
-    static final long HALF_LIMB = 1L << (LIMB_BITS - 1);
+    static final int LANES = SPECIES.length();
+    static final int LIMBS = 6;
 
-    private static final int QUOTIENT_SHIFT = 60;
-    private static final double BIAS_VALUE = 0x1.8p112;
-    private static final long SHIFTED_BIAS_BITS = Double.doubleToLongBits(BIAS_VALUE) << (QUOTIENT_SHIFT - LIMB_BITS);
-    private static final DoubleVector BIAS = DoubleVector.broadcast(DOUBLES, BIAS_VALUE);
+    /** 2^255 = 19 in this field, so a term past the top limb wraps around with this factor. */
+    private static final DoubleVector WRAP = DoubleVector.broadcast(SPECIES, 19 * 0x1p-255);
 
-    // 2^255 = 19 in this field, so a term past the top limb wraps around with this factor.
-    private static final LongVector WRAP = LongVector.broadcast(LONGS, 19);
-    private static final DoubleVector WRAP_DOUBLE = DoubleVector.broadcast(DOUBLES, 19);
+    // Adding and subtracting one of these rounds to a multiple of 2^e(k+1), or of 4 times that.
+    private static final DoubleVector CARRY_BIAS_0 = createBias(getExponent(1));
+    private static final DoubleVector CARRY_BIAS_1 = createBias(getExponent(2));
+    private static final DoubleVector CARRY_BIAS_2 = createBias(getExponent(3));
+    private static final DoubleVector CARRY_BIAS_3 = createBias(getExponent(4));
+    private static final DoubleVector CARRY_BIAS_4 = createBias(getExponent(5));
+    private static final DoubleVector CARRY_BIAS_5 = createBias(getExponent(6));
+    private static final DoubleVector SUM_BIAS_0 = createBias(getExponent(1) + 2);
+    private static final DoubleVector SUM_BIAS_1 = createBias(getExponent(2) + 2);
+    private static final DoubleVector SUM_BIAS_2 = createBias(getExponent(3) + 2);
+    private static final DoubleVector SUM_BIAS_3 = createBias(getExponent(4) + 2);
+    private static final DoubleVector SUM_BIAS_4 = createBias(getExponent(5) + 2);
+    private static final DoubleVector SUM_BIAS_5 = createBias(getExponent(6) + 2);
 
     private VectorField() {}
 
-    /** Returns an element that is zero in every lane. */
-    static long[] allocate() {
-        return new long[LIMBS * LANES];
+    static int getExponent(int limb) {
+        return (85 * limb + 1) / 2;
     }
 
-    static void copy(long[] result, long[] value) {
+    private static DoubleVector createBias(int unitExponent) {
+        return DoubleVector.broadcast(SPECIES, Math.scalb(1.5, 52 + unitExponent));
+    }
+
+    /** Returns an element that is zero in every lane. */
+    static double[] allocate() {
+        return new double[LIMBS * LANES];
+    }
+
+    static void copy(double[] result, double[] value) {
         System.arraycopy(value, 0, result, 0, LIMBS * LANES);
     }
 
-    static void add(long[] result, long[] left, long[] right) {
+    static void add(double[] result, double[] left, double[] right) {
         for (int index = 0; index < LIMBS * LANES; index += LANES) {
-            LongVector.fromArray(LONGS, left, index)
-                    .add(LongVector.fromArray(LONGS, right, index))
+            DoubleVector.fromArray(SPECIES, left, index)
+                    .add(DoubleVector.fromArray(SPECIES, right, index))
                     .intoArray(result, index);
         }
     }
 
-    static void subtract(long[] result, long[] left, long[] right) {
+    static void subtract(double[] result, double[] left, double[] right) {
         for (int index = 0; index < LIMBS * LANES; index += LANES) {
-            LongVector.fromArray(LONGS, left, index)
-                    .sub(LongVector.fromArray(LONGS, right, index))
+            DoubleVector.fromArray(SPECIES, left, index)
+                    .sub(DoubleVector.fromArray(SPECIES, right, index))
                     .intoArray(result, index);
         }
     }
 
-    static void square(long[] result, long[] value) {
+    static void square(double[] result, double[] value) {
         multiply(result, value, value);
     }
 
     /**
-     * Limbs are a and b; the suffix d marks a limb as a double, w is a limb times 19 and t is twice a limb. Column k has
-     * the exact sum ck and the estimate ek. Passing the columns through memory to a second method costs 50% more.
+     * The limbs are a and b; w is a wrapped limb and t is twice a limb. Column k has the rounded sum sk, whose partial sums
+     * alternate between p and q, and the sum of rounding errors ek.
      */
     @SuppressWarnings("ReferenceEquality") // One array as both factors selects the cheaper squaring.
-    static void multiply(long[] result, long[] left, long[] right) {
-        LongVector a0 = LongVector.fromArray(LONGS, left, 0);
-        LongVector a1 = LongVector.fromArray(LONGS, left, LANES);
-        LongVector a2 = LongVector.fromArray(LONGS, left, 2 * LANES);
-        LongVector a3 = LongVector.fromArray(LONGS, left, 3 * LANES);
-        LongVector a4 = LongVector.fromArray(LONGS, left, 4 * LANES);
-        DoubleVector a0d = (DoubleVector) a0.convert(VectorOperators.L2D, 0);
-        DoubleVector a1d = (DoubleVector) a1.convert(VectorOperators.L2D, 0);
-        DoubleVector a2d = (DoubleVector) a2.convert(VectorOperators.L2D, 0);
-        DoubleVector a3d = (DoubleVector) a3.convert(VectorOperators.L2D, 0);
-        DoubleVector a4d = (DoubleVector) a4.convert(VectorOperators.L2D, 0);
-        LongVector c0, c1, c2, c3, c4;
-        DoubleVector e0, e1, e2, e3, e4;
+    static void multiply(double[] result, double[] left, double[] right) {
+        DoubleVector a0 = DoubleVector.fromArray(SPECIES, left, 0);
+        DoubleVector a1 = DoubleVector.fromArray(SPECIES, left, LANES);
+        DoubleVector a2 = DoubleVector.fromArray(SPECIES, left, 2 * LANES);
+        DoubleVector a3 = DoubleVector.fromArray(SPECIES, left, 3 * LANES);
+        DoubleVector a4 = DoubleVector.fromArray(SPECIES, left, 4 * LANES);
+        DoubleVector a5 = DoubleVector.fromArray(SPECIES, left, 5 * LANES);
+        DoubleVector p, q, s0, s1, s2, s3, s4, s5, e0, e1, e2, e3, e4, e5;
         if (left == right) {
-            LongVector w3 = a3.mul(WRAP);
-            DoubleVector w3d = a3d.mul(WRAP_DOUBLE);
-            LongVector w4 = a4.mul(WRAP);
-            DoubleVector w4d = a4d.mul(WRAP_DOUBLE);
-            LongVector t0 = a0.add(a0);
-            DoubleVector t0d = a0d.add(a0d);
-            LongVector t1 = a1.add(a1);
-            DoubleVector t1d = a1d.add(a1d);
-            LongVector t2 = a2.add(a2);
-            DoubleVector t2d = a2d.add(a2d);
-            LongVector t3 = a3.add(a3);
-            DoubleVector t3d = a3d.add(a3d);
-            c0 = a0.mul(a0).add(t1.mul(w4)).add(t2.mul(w3));
-            e0 = t2d.fma(w3d, t1d.fma(w4d, a0d.fma(a0d, BIAS)));
-            c1 = t0.mul(a1).add(t2.mul(w4)).add(a3.mul(w3));
-            e1 = a3d.fma(w3d, t2d.fma(w4d, t0d.fma(a1d, BIAS)));
-            c2 = t0.mul(a2).add(a1.mul(a1)).add(t3.mul(w4));
-            e2 = t3d.fma(w4d, a1d.fma(a1d, t0d.fma(a2d, BIAS)));
-            c3 = t0.mul(a3).add(t1.mul(a2)).add(a4.mul(w4));
-            e3 = a4d.fma(w4d, t1d.fma(a2d, t0d.fma(a3d, BIAS)));
-            c4 = t0.mul(a4).add(t1.mul(a3)).add(a2.mul(a2));
-            e4 = a2d.fma(a2d, t1d.fma(a3d, t0d.fma(a4d, BIAS)));
+            DoubleVector w3 = a3.mul(WRAP);
+            DoubleVector w4 = a4.mul(WRAP);
+            DoubleVector w5 = a5.mul(WRAP);
+            DoubleVector t0 = a0.add(a0);
+            DoubleVector t1 = a1.add(a1);
+            DoubleVector t2 = a2.add(a2);
+            DoubleVector t3 = a3.add(a3);
+            DoubleVector t4 = a4.add(a4);
+            p = a0.fma(a0, SUM_BIAS_0);
+            e0 = a0.fma(a0, SUM_BIAS_0.sub(p));
+            q = t1.fma(w5, p);
+            e0 = e0.add(t1.fma(w5, p.sub(q)));
+            p = t2.fma(w4, q);
+            e0 = e0.add(t2.fma(w4, q.sub(p)));
+            s0 = a3.fma(w3, p);
+            e0 = e0.add(a3.fma(w3, p.sub(s0)));
+            p = t0.fma(a1, SUM_BIAS_1);
+            e1 = t0.fma(a1, SUM_BIAS_1.sub(p));
+            q = t2.fma(w5, p);
+            e1 = e1.add(t2.fma(w5, p.sub(q)));
+            s1 = t3.fma(w4, q);
+            e1 = e1.add(t3.fma(w4, q.sub(s1)));
+            p = t0.fma(a2, SUM_BIAS_2);
+            e2 = t0.fma(a2, SUM_BIAS_2.sub(p));
+            q = a1.fma(a1, p);
+            e2 = e2.add(a1.fma(a1, p.sub(q)));
+            p = t3.fma(w5, q);
+            e2 = e2.add(t3.fma(w5, q.sub(p)));
+            s2 = a4.fma(w4, p);
+            e2 = e2.add(a4.fma(w4, p.sub(s2)));
+            p = t0.fma(a3, SUM_BIAS_3);
+            e3 = t0.fma(a3, SUM_BIAS_3.sub(p));
+            q = t1.fma(a2, p);
+            e3 = e3.add(t1.fma(a2, p.sub(q)));
+            s3 = t4.fma(w5, q);
+            e3 = e3.add(t4.fma(w5, q.sub(s3)));
+            p = t0.fma(a4, SUM_BIAS_4);
+            e4 = t0.fma(a4, SUM_BIAS_4.sub(p));
+            q = t1.fma(a3, p);
+            e4 = e4.add(t1.fma(a3, p.sub(q)));
+            p = a2.fma(a2, q);
+            e4 = e4.add(a2.fma(a2, q.sub(p)));
+            s4 = a5.fma(w5, p);
+            e4 = e4.add(a5.fma(w5, p.sub(s4)));
+            p = t0.fma(a5, SUM_BIAS_5);
+            e5 = t0.fma(a5, SUM_BIAS_5.sub(p));
+            q = t1.fma(a4, p);
+            e5 = e5.add(t1.fma(a4, p.sub(q)));
+            s5 = t2.fma(a3, q);
+            e5 = e5.add(t2.fma(a3, q.sub(s5)));
         } else {
-            LongVector b0 = LongVector.fromArray(LONGS, right, 0);
-            LongVector b1 = LongVector.fromArray(LONGS, right, LANES);
-            LongVector b2 = LongVector.fromArray(LONGS, right, 2 * LANES);
-            LongVector b3 = LongVector.fromArray(LONGS, right, 3 * LANES);
-            LongVector b4 = LongVector.fromArray(LONGS, right, 4 * LANES);
-            DoubleVector b0d = (DoubleVector) b0.convert(VectorOperators.L2D, 0);
-            DoubleVector b1d = (DoubleVector) b1.convert(VectorOperators.L2D, 0);
-            DoubleVector b2d = (DoubleVector) b2.convert(VectorOperators.L2D, 0);
-            DoubleVector b3d = (DoubleVector) b3.convert(VectorOperators.L2D, 0);
-            DoubleVector b4d = (DoubleVector) b4.convert(VectorOperators.L2D, 0);
-            LongVector w1 = b1.mul(WRAP);
-            DoubleVector w1d = b1d.mul(WRAP_DOUBLE);
-            LongVector w2 = b2.mul(WRAP);
-            DoubleVector w2d = b2d.mul(WRAP_DOUBLE);
-            LongVector w3 = b3.mul(WRAP);
-            DoubleVector w3d = b3d.mul(WRAP_DOUBLE);
-            LongVector w4 = b4.mul(WRAP);
-            DoubleVector w4d = b4d.mul(WRAP_DOUBLE);
-            c0 = a0.mul(b0).add(a1.mul(w4)).add(a2.mul(w3)).add(a3.mul(w2)).add(a4.mul(w1));
-            e0 = a4d.fma(w1d, a3d.fma(w2d, a2d.fma(w3d, a1d.fma(w4d, a0d.fma(b0d, BIAS)))));
-            c1 = a0.mul(b1).add(a1.mul(b0)).add(a2.mul(w4)).add(a3.mul(w3)).add(a4.mul(w2));
-            e1 = a4d.fma(w2d, a3d.fma(w3d, a2d.fma(w4d, a1d.fma(b0d, a0d.fma(b1d, BIAS)))));
-            c2 = a0.mul(b2).add(a1.mul(b1)).add(a2.mul(b0)).add(a3.mul(w4)).add(a4.mul(w3));
-            e2 = a4d.fma(w3d, a3d.fma(w4d, a2d.fma(b0d, a1d.fma(b1d, a0d.fma(b2d, BIAS)))));
-            c3 = a0.mul(b3).add(a1.mul(b2)).add(a2.mul(b1)).add(a3.mul(b0)).add(a4.mul(w4));
-            e3 = a4d.fma(w4d, a3d.fma(b0d, a2d.fma(b1d, a1d.fma(b2d, a0d.fma(b3d, BIAS)))));
-            c4 = a0.mul(b4).add(a1.mul(b3)).add(a2.mul(b2)).add(a3.mul(b1)).add(a4.mul(b0));
-            e4 = a4d.fma(b0d, a3d.fma(b1d, a2d.fma(b2d, a1d.fma(b3d, a0d.fma(b4d, BIAS)))));
+            DoubleVector b0 = DoubleVector.fromArray(SPECIES, right, 0);
+            DoubleVector b1 = DoubleVector.fromArray(SPECIES, right, LANES);
+            DoubleVector b2 = DoubleVector.fromArray(SPECIES, right, 2 * LANES);
+            DoubleVector b3 = DoubleVector.fromArray(SPECIES, right, 3 * LANES);
+            DoubleVector b4 = DoubleVector.fromArray(SPECIES, right, 4 * LANES);
+            DoubleVector b5 = DoubleVector.fromArray(SPECIES, right, 5 * LANES);
+            DoubleVector w1 = b1.mul(WRAP);
+            DoubleVector w2 = b2.mul(WRAP);
+            DoubleVector w3 = b3.mul(WRAP);
+            DoubleVector w4 = b4.mul(WRAP);
+            DoubleVector w5 = b5.mul(WRAP);
+            p = a0.fma(b0, SUM_BIAS_0);
+            e0 = a0.fma(b0, SUM_BIAS_0.sub(p));
+            q = a1.fma(w5, p);
+            e0 = e0.add(a1.fma(w5, p.sub(q)));
+            p = a2.fma(w4, q);
+            e0 = e0.add(a2.fma(w4, q.sub(p)));
+            q = a3.fma(w3, p);
+            e0 = e0.add(a3.fma(w3, p.sub(q)));
+            p = a4.fma(w2, q);
+            e0 = e0.add(a4.fma(w2, q.sub(p)));
+            s0 = a5.fma(w1, p);
+            e0 = e0.add(a5.fma(w1, p.sub(s0)));
+            p = a0.fma(b1, SUM_BIAS_1);
+            e1 = a0.fma(b1, SUM_BIAS_1.sub(p));
+            q = a1.fma(b0, p);
+            e1 = e1.add(a1.fma(b0, p.sub(q)));
+            p = a2.fma(w5, q);
+            e1 = e1.add(a2.fma(w5, q.sub(p)));
+            q = a3.fma(w4, p);
+            e1 = e1.add(a3.fma(w4, p.sub(q)));
+            p = a4.fma(w3, q);
+            e1 = e1.add(a4.fma(w3, q.sub(p)));
+            s1 = a5.fma(w2, p);
+            e1 = e1.add(a5.fma(w2, p.sub(s1)));
+            p = a0.fma(b2, SUM_BIAS_2);
+            e2 = a0.fma(b2, SUM_BIAS_2.sub(p));
+            q = a1.fma(b1, p);
+            e2 = e2.add(a1.fma(b1, p.sub(q)));
+            p = a2.fma(b0, q);
+            e2 = e2.add(a2.fma(b0, q.sub(p)));
+            q = a3.fma(w5, p);
+            e2 = e2.add(a3.fma(w5, p.sub(q)));
+            p = a4.fma(w4, q);
+            e2 = e2.add(a4.fma(w4, q.sub(p)));
+            s2 = a5.fma(w3, p);
+            e2 = e2.add(a5.fma(w3, p.sub(s2)));
+            p = a0.fma(b3, SUM_BIAS_3);
+            e3 = a0.fma(b3, SUM_BIAS_3.sub(p));
+            q = a1.fma(b2, p);
+            e3 = e3.add(a1.fma(b2, p.sub(q)));
+            p = a2.fma(b1, q);
+            e3 = e3.add(a2.fma(b1, q.sub(p)));
+            q = a3.fma(b0, p);
+            e3 = e3.add(a3.fma(b0, p.sub(q)));
+            p = a4.fma(w5, q);
+            e3 = e3.add(a4.fma(w5, q.sub(p)));
+            s3 = a5.fma(w4, p);
+            e3 = e3.add(a5.fma(w4, p.sub(s3)));
+            p = a0.fma(b4, SUM_BIAS_4);
+            e4 = a0.fma(b4, SUM_BIAS_4.sub(p));
+            q = a1.fma(b3, p);
+            e4 = e4.add(a1.fma(b3, p.sub(q)));
+            p = a2.fma(b2, q);
+            e4 = e4.add(a2.fma(b2, q.sub(p)));
+            q = a3.fma(b1, p);
+            e4 = e4.add(a3.fma(b1, p.sub(q)));
+            p = a4.fma(b0, q);
+            e4 = e4.add(a4.fma(b0, q.sub(p)));
+            s4 = a5.fma(w5, p);
+            e4 = e4.add(a5.fma(w5, p.sub(s4)));
+            p = a0.fma(b5, SUM_BIAS_5);
+            e5 = a0.fma(b5, SUM_BIAS_5.sub(p));
+            q = a1.fma(b4, p);
+            e5 = e5.add(a1.fma(b4, p.sub(q)));
+            p = a2.fma(b3, q);
+            e5 = e5.add(a2.fma(b3, q.sub(p)));
+            q = a3.fma(b2, p);
+            e5 = e5.add(a3.fma(b2, p.sub(q)));
+            p = a4.fma(b1, q);
+            e5 = e5.add(a4.fma(b1, q.sub(p)));
+            s5 = a5.fma(b0, p);
+            e5 = e5.add(a5.fma(b0, p.sub(s5)));
         }
-        // Add each remainder to the previous column's quotient, then carry once, rounding to nearest.
-        LongVector h0 = e0.reinterpretAsLongs();
-        LongVector h1 = e1.reinterpretAsLongs();
-        LongVector h2 = e2.reinterpretAsLongs();
-        LongVector h3 = e3.reinterpretAsLongs();
-        LongVector h4 = e4.reinterpretAsLongs();
-        LongVector r0 = c0.sub(h0.lanewise(LSHL, QUOTIENT_SHIFT))
-                .add(h4.lanewise(LSHL, QUOTIENT_SHIFT - LIMB_BITS).mul(WRAP))
-                .add(HALF_LIMB - 19 * SHIFTED_BIAS_BITS);
-        LongVector r1 = c1.sub(h1.lanewise(LSHL, QUOTIENT_SHIFT))
-                .add(h0.lanewise(LSHL, QUOTIENT_SHIFT - LIMB_BITS))
-                .add(HALF_LIMB - SHIFTED_BIAS_BITS);
-        LongVector r2 = c2.sub(h2.lanewise(LSHL, QUOTIENT_SHIFT))
-                .add(h1.lanewise(LSHL, QUOTIENT_SHIFT - LIMB_BITS))
-                .add(HALF_LIMB - SHIFTED_BIAS_BITS);
-        LongVector r3 = c3.sub(h3.lanewise(LSHL, QUOTIENT_SHIFT))
-                .add(h2.lanewise(LSHL, QUOTIENT_SHIFT - LIMB_BITS))
-                .add(HALF_LIMB - SHIFTED_BIAS_BITS);
-        LongVector r4 = c4.sub(h4.lanewise(LSHL, QUOTIENT_SHIFT))
-                .add(h3.lanewise(LSHL, QUOTIENT_SHIFT - LIMB_BITS))
-                .add(HALF_LIMB - SHIFTED_BIAS_BITS);
-        r0.and(LIMB_MASK)
-                .sub(HALF_LIMB)
-                .add(r4.lanewise(ASHR, LIMB_BITS).mul(WRAP))
-                .intoArray(result, 0);
-        r1.and(LIMB_MASK).sub(HALF_LIMB).add(r0.lanewise(ASHR, LIMB_BITS)).intoArray(result, LANES);
-        r2.and(LIMB_MASK).sub(HALF_LIMB).add(r1.lanewise(ASHR, LIMB_BITS)).intoArray(result, 2 * LANES);
-        r3.and(LIMB_MASK).sub(HALF_LIMB).add(r2.lanewise(ASHR, LIMB_BITS)).intoArray(result, 3 * LANES);
-        r4.and(LIMB_MASK).sub(HALF_LIMB).add(r3.lanewise(ASHR, LIMB_BITS)).intoArray(result, 4 * LANES);
+        // Move each rounded sum to the next column, then carry once, rounding to nearest.
+        e0 = s5.sub(SUM_BIAS_5).fma(WRAP, e0);
+        e1 = s0.sub(SUM_BIAS_0).add(e1);
+        e2 = s1.sub(SUM_BIAS_1).add(e2);
+        e3 = s2.sub(SUM_BIAS_2).add(e3);
+        e4 = s3.sub(SUM_BIAS_3).add(e4);
+        e5 = s4.sub(SUM_BIAS_4).add(e5);
+        DoubleVector c0 = e0.add(CARRY_BIAS_0).sub(CARRY_BIAS_0);
+        DoubleVector c1 = e1.add(CARRY_BIAS_1).sub(CARRY_BIAS_1);
+        DoubleVector c2 = e2.add(CARRY_BIAS_2).sub(CARRY_BIAS_2);
+        DoubleVector c3 = e3.add(CARRY_BIAS_3).sub(CARRY_BIAS_3);
+        DoubleVector c4 = e4.add(CARRY_BIAS_4).sub(CARRY_BIAS_4);
+        DoubleVector c5 = e5.add(CARRY_BIAS_5).sub(CARRY_BIAS_5);
+        c5.fma(WRAP, e0.sub(c0)).intoArray(result, 0);
+        e1.sub(c1).add(c0).intoArray(result, LANES);
+        e2.sub(c2).add(c1).intoArray(result, 2 * LANES);
+        e3.sub(c3).add(c2).intoArray(result, 3 * LANES);
+        e4.sub(c4).add(c3).intoArray(result, 4 * LANES);
+        e5.sub(c5).add(c4).intoArray(result, 5 * LANES);
     }
 }

@@ -17,25 +17,25 @@ import java.util.Arrays;
 final class VectorPoint {
     static final BigInteger CURVE_D =
             BigInteger.valueOf(-121665).multiply(BigInteger.valueOf(121666).modInverse(FieldLanes.MODULUS));
-    static final long[] ONE = FieldLanes.createConstant(BigInteger.ONE);
-    private static final long[] TWICE_D = FieldLanes.createConstant(CURVE_D.shiftLeft(1));
+    static final double[] ONE = FieldLanes.createConstant(BigInteger.ONE);
+    private static final double[] TWICE_D = FieldLanes.createConstant(CURVE_D.shiftLeft(1));
 
     /** A point prepared as the second operand of an addition: Y + X, Y - X, 2Z and 2dT, of magnitude at most 2. */
-    record Addend(long[] sum, long[] difference, long[] twiceZ, long[] scaledT) {
+    record Addend(double[] sum, double[] difference, double[] twiceZ, double[] scaledT) {
         Addend() {
             this(allocate(), allocate(), allocate(), allocate());
         }
     }
 
-    final long[] x = allocate();
-    final long[] y = allocate();
-    final long[] z = allocate();
-    final long[] t = allocate();
+    final double[] x = allocate();
+    final double[] y = allocate();
+    final double[] z = allocate();
+    final double[] t = allocate();
 
-    private final long[] e = allocate();
-    private final long[] f = allocate();
-    private final long[] g = allocate();
-    private final long[] h = allocate();
+    private final double[] e = allocate();
+    private final double[] f = allocate();
+    private final double[] g = allocate();
+    private final double[] h = allocate();
 
     void setIdentity() {
         Arrays.fill(x, 0);

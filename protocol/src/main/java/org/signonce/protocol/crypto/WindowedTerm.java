@@ -12,20 +12,20 @@ final class WindowedTerm {
     static final int MAX_DIGITS = 51;
 
     private static final int MAX_DIGIT = 1 << (WINDOW_BITS - 1);
-    private static final int ENTRY_LONGS = 4 * LIMBS;
-    private static final int LANE_LONGS = (MAX_DIGIT + 1) * ENTRY_LONGS;
+    private static final int ENTRY_LENGTH = 4 * LIMBS;
+    private static final int LANE_LENGTH = (MAX_DIGIT + 1) * ENTRY_LENGTH;
 
-    /** Each lane's entries are contiguous, so a lookup reads 3 cache lines per lane instead of 20. */
-    private final long[] table = new long[LANES * LANE_LONGS];
+    /** Each lane's entries are contiguous, so a lookup reads 3 or 4 cache lines per lane instead of 24. */
+    private final double[] table = new double[LANES * LANE_LENGTH];
 
     private final byte[] digits = new byte[MAX_DIGITS * LANES];
 
     WindowedTerm() {
         for (int lane = 0; lane < LANES; lane++) {
             // Entry 0 is the identity: Y + X = 1, Y - X = 1, 2Z = 2, 2dT = 0.
-            table[lane * LANE_LONGS] = 1;
-            table[lane * LANE_LONGS + LIMBS] = 1;
-            table[lane * LANE_LONGS + 2 * LIMBS] = 2;
+            table[lane * LANE_LENGTH] = 1;
+            table[lane * LANE_LENGTH + LIMBS] = 1;
+            table[lane * LANE_LENGTH + 2 * LIMBS] = 2;
         }
     }
 
@@ -42,7 +42,7 @@ final class WindowedTerm {
 
     private void storeEntry(int factor, VectorPoint.Addend entry) {
         for (int lane = 0; lane < LANES; lane++) {
-            int offset = lane * LANE_LONGS + factor * ENTRY_LONGS;
+            int offset = lane * LANE_LENGTH + factor * ENTRY_LENGTH;
             for (int limb = 0; limb < LIMBS; limb++) {
                 table[offset + limb] = entry.sum()[limb * LANES + lane];
                 table[offset + LIMBS + limb] = entry.difference()[limb * LANES + lane];
@@ -74,7 +74,7 @@ final class WindowedTerm {
     void selectMultiple(int digitIndex, VectorPoint.Addend result) {
         for (int lane = 0; lane < LANES; lane++) {
             int digit = digits[digitIndex * LANES + lane];
-            int offset = lane * LANE_LONGS + Math.abs(digit) * ENTRY_LONGS;
+            int offset = lane * LANE_LENGTH + Math.abs(digit) * ENTRY_LENGTH;
             // Negation swaps Y + X with Y - X and negates T. Masks avoid a branch that mispredicts half the time.
             int negative = digit >> 31;
             int sumOffset = offset + (negative & LIMBS);
@@ -83,7 +83,7 @@ final class WindowedTerm {
                 result.sum()[limb * LANES + lane] = table[sumOffset + limb];
                 result.difference()[limb * LANES + lane] = table[differenceOffset + limb];
                 result.twiceZ()[limb * LANES + lane] = table[offset + 2 * LIMBS + limb];
-                result.scaledT()[limb * LANES + lane] = (table[offset + 3 * LIMBS + limb] ^ negative) - negative;
+                result.scaledT()[limb * LANES + lane] = table[offset + 3 * LIMBS + limb] * (negative | 1);
             }
         }
     }
