@@ -31,7 +31,7 @@ public final class StoreBenchmark {
     private StoreBenchmark() {}
 
     /** The operations that are timed. */
-    interface Store extends AutoCloseable {
+    public interface Store extends AutoCloseable {
         /** Checks {@code spends} for conflicts and records them. */
         void addSpends(List<SpendRecord> spends, boolean awaitsFsync);
 
@@ -49,7 +49,7 @@ public final class StoreBenchmark {
         run(() -> new LogStore(directory), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
     }
 
-    static void run(Supplier<Store> opener, int lockCount, int recordsPerLock) throws IOException {
+    public static void run(Supplier<Store> opener, int lockCount, int recordsPerLock) throws IOException {
         try (Store store = opener.get()) {
             int[] batchCount = {0};
             SyntheticRecords.generateBatches(
