@@ -22,7 +22,10 @@ final class SlotArray {
 
     private static final int STRIDE = 6;
     private static final long FREE_PARTITION_KEY = -1;
-    private static final int ALIGNMENT_BYTES = 16;
+    /** Room for 1, 2, 4, 8, 12 and 16 records, so that a growing value moves five times and not with each record. */
+    private static final int[] SMALL_CAPACITIES = {0, 48, 96, 176, 320, 480, 640};
+
+    private static final int LARGE_ALIGNMENT_BYTES = 256;
 
     /** Keeps an owner who chooses lock IDs from choosing their index positions. */
     private final long hashSeed;
@@ -96,7 +99,7 @@ final class SlotArray {
     void removeSlots(IntArrayList slots) {
         for (int position = 0; position < slots.size(); position++) {
             int slot = slots.getInt(position);
-            liveBytes -= align(getValueLength(slot));
+            liveBytes -= getCapacity(getValueLength(slot));
             set(slot, PARTITION_KEY, FREE_PARTITION_KEY);
             set(slot, LOCATION, 0);
             freeSlots.add(slot);
@@ -147,17 +150,17 @@ final class SlotArray {
 
     void setValue(int slot, byte[] source, int sourceOffset, int length) {
         int offset = getValueOffset(slot);
-        int oldCapacity = align(getValueLength(slot));
+        int oldCapacity = getCapacity(getValueLength(slot));
         liveBytes -= oldCapacity;
-        if (align(length) > oldCapacity) {
+        if (getCapacity(length) > oldCapacity) {
             set(slot, LOCATION, 0);
-            if (arena.length - arenaEnd < align(length)) {
-                compactArena(align(length));
+            if (arena.length - arenaEnd < getCapacity(length)) {
+                compactArena(getCapacity(length));
             }
             offset = arenaEnd;
-            arenaEnd += align(length);
+            arenaEnd += getCapacity(length);
         }
-        liveBytes += align(length);
+        liveBytes += getCapacity(length);
         System.arraycopy(source, sourceOffset, arena, offset, length);
         set(slot, LOCATION, (long) offset << 32 | length);
     }
@@ -169,7 +172,7 @@ final class SlotArray {
             int length = getValueLength(slot);
             System.arraycopy(arena, length == 0 ? 0 : getValueOffset(slot), newArena, arenaEnd, length);
             set(slot, LOCATION, (long) arenaEnd << 32 | length);
-            arenaEnd += align(length);
+            arenaEnd += getCapacity(length);
         }
         arena = newArena;
     }
@@ -196,8 +199,13 @@ final class SlotArray {
         return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(idHigh ^ hashSeed) ^ idLow);
     }
 
-    private static int align(int length) {
-        return (length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
+    private static int getCapacity(int length) {
+        for (int capacity : SMALL_CAPACITIES) {
+            if (length <= capacity) {
+                return capacity;
+            }
+        }
+        return (length + LARGE_ALIGNMENT_BYTES - 1) & -LARGE_ALIGNMENT_BYTES;
     }
 
     private long get(int slot, int field) {
