@@ -108,7 +108,10 @@ public final class ShardPrimary {
         }
         queuedWrites.add(new Write(spends, callback));
         queuedSpendCount += spends.size();
-        startCommits();
+        if (queuedWrites.size() == 1) {
+            // The other requests of the same validation batch join this commit.
+            environment.execute(this::startCommits);
+        }
     }
 
     /** Sends a commit without records, which carries the floor and tests the backups. */

@@ -116,9 +116,10 @@ public final class LockState {
         if (changed) {
             coalesceOldRecords(cutoffSeconds);
         }
-        while (intervals.getIntervalCount() > MAX_INTERVALS) {
-            // Wallets spend from left to right, so the lowest gap is the oldest.
-            addInterval(/* start= */ intervals.getEnd(0), /* end= */ intervals.getStart(1));
+        int excessCount = intervals.getIntervalCount() - MAX_INTERVALS;
+        if (excessCount > 0) {
+            // Wallets spend from left to right, so the lowest gaps are the oldest.
+            addInterval(intervals.getStart(0), intervals.getEnd(excessCount));
             changed = true;
         }
         return changed;

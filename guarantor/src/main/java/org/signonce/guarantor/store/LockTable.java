@@ -75,7 +75,7 @@ public final class LockTable {
                     spends.get(index).ranges().getFirst().lock());
         }
         for (int index = 0; index < count; index++) {
-            positions[index] = arrays[index].getValueOffset(Math.max(0, positions[index]));
+            positions[index] = arrays[index].peekValueOffset(positions[index]);
         }
         for (int index = 0; index < count; index++) {
             byte[] arena = arrays[index].getArena();

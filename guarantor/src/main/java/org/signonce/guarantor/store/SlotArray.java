@@ -78,6 +78,11 @@ final class SlotArray {
         return index[hash(key.idHigh(), key.idLow()) & (index.length - 1)] - 1;
     }
 
+    /** Returns the value offset of {@code slot}, or 0. It reads both ends of the slot, which may span two cache lines. */
+    int peekValueOffset(int slot) {
+        return slot != ABSENT && get(slot, PARTITION_KEY) != FREE_PARTITION_KEY ? getValueOffset(slot) : 0;
+    }
+
     /** Adds an absent key with an empty value and returns its slot. */
     int addSlot(LockKey key) {
         int slot = freeSlots.isEmpty() ? slotLimit++ : freeSlots.popInt();

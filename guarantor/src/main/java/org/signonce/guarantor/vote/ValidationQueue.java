@@ -1,5 +1,6 @@
 package org.signonce.guarantor.vote;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 
 /**
@@ -21,9 +23,6 @@ import org.signonce.runtime.Environment;
  * wait together are validated as one signature batch.
  */
 final class ValidationQueue {
-    /** A second batch starts only with this many spends waiting, because small batches cost more for each signature. */
-    private static final int MIN_PARALLEL_BATCH_SPENDS = 64;
-
     private static final int TARGET_BATCH_SPENDS = 256;
 
     /** Receives a refusal or null for each payment, or null if the request was dropped. */
@@ -47,6 +46,8 @@ final class ValidationQueue {
 
     private int queuedSpendCount;
     private int runningBatchCount;
+    private boolean intervalElapsed = true;
+    private Cancellable intervalTimer = Cancellable.NONE;
 
     ValidationQueue(Environment environment, GuarantorConfig config, SpendValidator validator) {
         this.environment = environment;
@@ -72,7 +73,8 @@ final class ValidationQueue {
     private void startBatches() {
         while (!clients.isEmpty()
                 && runningBatchCount < config.validationParallelism()
-                && (runningBatchCount == 0 || queuedSpendCount >= MIN_PARALLEL_BATCH_SPENDS)) {
+                && (intervalElapsed || queuedSpendCount >= TARGET_BATCH_SPENDS)) {
+            restartInterval();
             List<Request> requests = new ArrayList<>();
             List<Payment> payments = new ArrayList<>();
             long oldestArrivalMillis = environment.getMonotonicMillis() - config.maxQueueDelayMillis();
@@ -88,6 +90,16 @@ final class ValidationQueue {
             runningBatchCount++;
             environment.offload(() -> validatePayments(payments), refusals -> finishBatch(requests, refusals));
         }
+    }
+
+    /** Spaces batches under load: a commit costs as much as dozens of votes, whatever its size. */
+    private void restartInterval() {
+        intervalTimer.cancel();
+        intervalElapsed = false;
+        intervalTimer = environment.schedule(Duration.ofNanos(config.batchIntervalMicros() * 1_000L), () -> {
+            intervalElapsed = true;
+            startBatches();
+        });
     }
 
     /** Applies the shared rules. A payment without proofs is queued only if its locks are known to exist. */
