@@ -29,6 +29,7 @@ output_directory=$(realpath "$4")
 action=$5
 shift 5
 library_directory=$root_directory/cli/target/lib
+[[ -d $library_directory ]] || library_directory=$root_directory/lib
 export SIGNONCE_SKIP_BUILD=1
 
 # Calls the function $1 with the name and role of each node of this host.
