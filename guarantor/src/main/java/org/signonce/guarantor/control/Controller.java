@@ -108,7 +108,7 @@ public final class Controller {
             case MERGE -> planner.planMerge(shard);
             case MOVE -> planner.planMove(shard, request.nodeIds());
             case REOPEN -> planner.planFailover(shard).orElseThrow(planner::createTooFewNodesError);
-            case FAILOVER, DRAIN, REBALANCE ->
+            case FAILOVER, REPAIR, REBALANCE ->
                 throw new IllegalArgumentException("only the controller starts a " + request.kind());
         };
         plan.parents().forEach(parent -> requireState(parent, requiredState));
@@ -279,7 +279,7 @@ public final class Controller {
             return;
         }
         ShardPlanner planner = createPlanner(current);
-        if (startIfPresent(OperationKind.DRAIN, planner.planRequiredMove())
+        if (startIfPresent(OperationKind.REPAIR, planner.planRequiredMove())
                 || monitor.getStableMillis() < config.rebalanceDelayMillis()
                 || startIfPresent(OperationKind.SPLIT, planner.planHotSplit())) {
             return;

@@ -14,6 +14,10 @@ import org.signonce.protocol.Arguments;
  * @param rebalanceDelayMillis how long all nodes must be stable before shards are rebalanced or split
  * @param splitVotesPerSecond the least rate at which a shard counts as hot
  * @param maxShardsPerNode automatic splits stop at this many shards for each node
+ * @param failOverToSurvivors resumes a failed shard on its two surviving members and adds the third afterwards, which
+ *     takes the copy (1 to 5 s for a million locks) out of the failover. Off, because until then a lost disk and a
+ *     restart close the shard for good, and the other operators already hide a failover. Turn it on where they cannot,
+ *     as in an n-of-n committee. See journal/shard-controller.md
  * @param committeeIds the operator's committees that were registered after genesis, so that splits divide their keys
  */
 public record ControllerConfig(
@@ -24,9 +28,10 @@ public record ControllerConfig(
         int rebalanceDelayMillis,
         int splitVotesPerSecond,
         int maxShardsPerNode,
+        boolean failOverToSurvivors,
         List<Integer> committeeIds) {
     public static final ControllerConfig DEFAULTS =
-            new ControllerConfig(3, 250, 1_500, 16L << 20, 15_000, 5_000, 8, List.of());
+            new ControllerConfig(3, 250, 1_500, 16L << 20, 15_000, 5_000, 8, false, List.of());
 
     public ControllerConfig {
         Arguments.requireInRange("replication_factor", replicationFactor, 1, ShardConfiguration.MAX_MEMBERS);
@@ -37,17 +42,5 @@ public record ControllerConfig(
         Arguments.requirePositive("split_votes_per_second", splitVotesPerSecond);
         Arguments.requirePositive("max_shards_per_node", maxShardsPerNode);
         committeeIds = List.copyOf(committeeIds);
-    }
-
-    public ControllerConfig withReplicationFactor(int memberCount) {
-        return new ControllerConfig(
-                memberCount,
-                pollIntervalMillis,
-                failureTimeoutMillis,
-                copyBytesPerSecond,
-                rebalanceDelayMillis,
-                splitVotesPerSecond,
-                maxShardsPerNode,
-                committeeIds);
     }
 }

@@ -67,6 +67,12 @@ final class ShardPlanner {
 
     /** Returns empty if too few nodes are up. */
     Optional<ReconfigurationPlan> planFailover(ShardConfiguration shard) {
+        List<String> survivors = shard.getNodeIds().stream()
+                .filter(placement.preferredNodeIds()::contains)
+                .toList();
+        if (config.failOverToSurvivors() && survivors.size() >= 2) {
+            return Optional.of(ReconfigurationPlan.createFailover(shard, survivors));
+        }
         return placement
                 .chooseMembers(shard.getNodeIds())
                 .map(members -> ReconfigurationPlan.createFailover(shard, members));

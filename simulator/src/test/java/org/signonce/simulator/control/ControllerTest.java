@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -14,6 +15,7 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.control.ControllerConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.protocol.Payment;
+import org.signonce.runtime.config.Json;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.simulator.guarantor.PaymentFactory.OwnedLock;
@@ -97,7 +99,7 @@ class ControllerTest {
 
     @Test
     void splitsAHotShardOverSeveralPrimaries() {
-        startOperator(1, 100, new ControllerConfig(3, 250, 1_500, 16L << 20, 1_000, 20, 8, List.of()));
+        startOperator(1, 100, createConfig(Map.of("split_votes_per_second", 20, "rebalance_delay_millis", 1_000)));
 
         for (int second = 0; second < 30 && listShards().size() == 1; second++) {
             measureTimeUntilVoted();
@@ -108,6 +110,23 @@ class ControllerTest {
         assertThat(listShards())
                 .extracting(shard -> shard.getNodeIds().getFirst())
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void optionallyResumesOnTheSurvivorsAndThenAddsAThirdMember() {
+        startOperator(1, 16, createConfig(Map.of("fail_over_to_survivors", true)));
+        List<String> members = listShards().getFirst().getNodeIds();
+
+        operator.getMachine(members.getFirst()).kill();
+
+        simulation.runUntil(() -> listShards().getFirst().getNodeIds().equals(members.subList(1, 3)), FAILOVER_LIMIT);
+        simulation.runUntil(() -> listShards().getFirst().members().size() == 3, FAILOVER_LIMIT);
+        assertThat(measureTimeUntilVoted()).isLessThan(FAILOVER_LIMIT);
+    }
+
+    private static ControllerConfig createConfig(Map<String, Object> overrides) {
+        return Json.applyOverrides(
+                "test", ControllerConfig.DEFAULTS, Json.getMapper().valueToTree(overrides), ControllerConfig.class);
     }
 
     private void startOperator(int shardCount, int lockCount, ControllerConfig config) {

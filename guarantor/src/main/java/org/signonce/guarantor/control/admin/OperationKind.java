@@ -6,7 +6,8 @@ import java.util.Locale;
 /** Why a shard is reconfigured. */
 public enum OperationKind {
     FAILOVER,
-    DRAIN,
+    /** Takes a shard off a draining node, or corrects its member count. */
+    REPAIR,
     REBALANCE,
     SPLIT,
     MERGE,
