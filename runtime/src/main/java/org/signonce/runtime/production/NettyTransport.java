@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
-import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
@@ -20,17 +20,21 @@ import org.signonce.runtime.rpc.Transport;
 final class NettyTransport implements Transport {
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
+    /** Bounds the sockets and pending lookups that one organization's routing tables can cause. */
+    private static final int MAX_CONNECTIONS_PER_ORGANIZATION = 1024;
+
     /** Calls fail at once for this long after a failed connection attempt, which bounds the rate of attempts. */
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
 
-    private final Environment environment;
+    private final HostResolver resolver;
     private final EventLoop eventLoop;
     private final TlsContexts tlsContexts;
     private final NetworkId networkId;
-    private final Map<Endpoint, ClientConnection> connections = new HashMap<>();
+    private final Map<String, Map<Endpoint, ClientConnection>> connectionsByOrganization = new HashMap<>();
 
-    NettyTransport(Environment environment, EventLoop eventLoop, TlsContexts tlsContexts, NetworkId networkId) {
-        this.environment = environment;
+    NettyTransport(
+            ProductionEnvironment environment, EventLoop eventLoop, TlsContexts tlsContexts, NetworkId networkId) {
+        this.resolver = new HostResolver(environment, HostResolver::lookUpAddress);
         this.eventLoop = eventLoop;
         this.tlsContexts = tlsContexts;
         this.networkId = networkId;
@@ -42,6 +46,12 @@ final class NettyTransport implements Transport {
         if (eventLoop.isStopped()) {
             return Cancellable.NONE;
         }
+        Map<Endpoint, ClientConnection> connections = getConnections(endpoint.organization());
+        if (connections.size() >= MAX_CONNECTIONS_PER_ORGANIZATION && !connections.containsKey(endpoint)) {
+            eventLoop.execute(() -> onReply.accept(new CallResult.Failure<>(
+                    ErrorCode.OVERLOADED, "too many connections to organization " + endpoint.organization())));
+            return Cancellable.NONE;
+        }
         return connections.computeIfAbsent(endpoint, this::openConnection).send(request, onReply);
     }
 
@@ -50,17 +60,19 @@ final class NettyTransport implements Transport {
         tlsContexts.trustOrganization(organization, caCertificatePem);
     }
 
+    private Map<Endpoint, ClientConnection> getConnections(String organization) {
+        return connectionsByOrganization.computeIfAbsent(organization, _ -> new HashMap<>());
+    }
+
     private ClientConnection openConnection(Endpoint endpoint) {
         Channel channel = NettyChannels.createClientChannel();
         ClientConnection connection =
                 new ClientConnection(eventLoop, channel, endpoint, networkId, () -> removeConnection(endpoint));
-        // Host name resolution blocks.
         eventLoop
                 .getGroup()
                 .register(channel)
-                .addListener(_ -> environment.offload(
-                        () -> new InetSocketAddress(endpoint.host(), endpoint.port()),
-                        address -> connectChannel(connection, endpoint, address)));
+                .addListener(_ ->
+                        resolver.resolveEndpoint(endpoint, address -> connectChannel(connection, endpoint, address)));
         return connection;
     }
 
@@ -84,6 +96,7 @@ final class NettyTransport implements Transport {
     }
 
     private void removeConnection(Endpoint endpoint) {
+        Map<Endpoint, ClientConnection> connections = getConnections(endpoint.organization());
         ClientConnection connection = connections.get(endpoint);
         if (connection != null && connection.isEstablished()) {
             connections.remove(endpoint);

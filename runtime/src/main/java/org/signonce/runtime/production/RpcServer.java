@@ -7,6 +7,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +17,14 @@ import org.signonce.runtime.rpc.RpcNetwork;
 
 /** Accepts connections and holds the state that they share. */
 final class RpcServer {
-    private static final int MAX_CONNECTION_COUNT = 20_000;
+    private static final int MAX_PENDING_HANDSHAKES = 4096;
     private static final long MAX_BUDGET_BYTES = 256 << 20;
 
     private final EventLoop eventLoop;
     private final TlsContexts tlsContexts;
     private final RpcNetwork network;
-    private final @Nullable String organization;
-    private final RequestBudget budget =
-            new RequestBudget(Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
+    private final ClientQuotas quotas;
+    private final SequencedSet<ServerConnection> pendingHandshakes = new LinkedHashSet<>();
     private int connectionCount;
     private long nextConnectionId;
 
@@ -31,7 +32,8 @@ final class RpcServer {
         this.eventLoop = eventLoop;
         this.tlsContexts = tlsContexts;
         this.network = network;
-        this.organization = organization;
+        this.quotas = new ClientQuotas(
+                organization, Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
     }
 
     ChannelFuture bind(InetSocketAddress address) throws SSLException {
@@ -51,10 +53,11 @@ final class RpcServer {
 
     private void acceptConnection(Channel channel, SslContext tlsContext) {
         ServerConnection connection = new ServerConnection(eventLoop, channel, this);
-        if (connectionCount >= MAX_CONNECTION_COUNT) {
-            connection.closeConnection("too many connections");
-            return;
+        // Dropping the oldest, not the newest, keeps idle sockets from locking out clients that finish their handshake.
+        if (pendingHandshakes.size() >= MAX_PENDING_HANDSHAKES) {
+            pendingHandshakes.removeFirst().closeConnection("too many unfinished handshakes");
         }
+        pendingHandshakes.add(connection);
         connectionCount++;
         channel.closeFuture().addListener(_ -> connectionCount--);
         connection.initializeChannel(tlsContext);
@@ -64,8 +67,13 @@ final class RpcServer {
         return tlsContexts.identifyCaller(session, nextConnectionId++);
     }
 
-    RequestBudget.Account openAccount(Caller caller) {
-        return budget.openAccount(organization != null && organization.equals(caller.organization()));
+    /** Notes that the handshake of {@code connection} has succeeded or failed. */
+    void finishHandshake(ServerConnection connection) {
+        pendingHandshakes.remove(connection);
+    }
+
+    ClientQuotas getQuotas() {
+        return quotas;
     }
 
     RpcNetwork getNetwork() {

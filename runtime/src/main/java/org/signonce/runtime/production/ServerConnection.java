@@ -32,14 +32,19 @@ final class ServerConnection extends FramedConnection {
     @Override
     void handleHandshake(SSLSession tlsSession) {
         Caller caller = server.identifyCaller(tlsSession);
-        session = new Session(caller, server.openAccount(caller));
+        server.finishHandshake(this);
+        RequestBudget.Account account = server.getQuotas().openAccount(caller);
+        if (account == null) {
+            handleStreamError(ErrorCode.OVERLOADED, "the server has too many connections of this kind of caller");
+            return;
+        }
+        session = new Session(caller, account);
+        channel.closeFuture().addListener(_ -> server.getQuotas().closeAccount(caller, account));
     }
 
     @Override
     void handleClose(String reason) {
-        if (session != null) {
-            session.account().close();
-        }
+        server.finishHandshake(this);
     }
 
     @Override
