@@ -20,6 +20,8 @@ final class ArrivalProcess {
     /** The share of the warm-up after which the first phase's rate is reached. */
     private static final double RAMP_SHARE = 0.7;
 
+    private static final double MAX_RAMP_MS = 60_000;
+
     private final TrafficSpec traffic;
     private final double rateShare;
     private final RandomGenerator random;
@@ -70,8 +72,9 @@ final class ArrivalProcess {
 
     private double getPhaseRate(long timeMs) {
         if (timeMs < 0) {
-            double warmupProgress = 1 + timeMs / (traffic.warmupSeconds() * 1_000.0);
-            double remainingRamp = Math.clamp(1 - warmupProgress / RAMP_SHARE, 0.0, 1.0);
+            double warmupMs = traffic.warmupSeconds() * 1_000.0;
+            double rampMs = Math.min(MAX_RAMP_MS, warmupMs * RAMP_SHARE);
+            double remainingRamp = Math.clamp(1 - (warmupMs + timeMs) / rampMs, 0.0, 1.0);
             return traffic.phases().getFirst().ratePerSecond() * Math.pow(INITIAL_WARMUP_SHARE, remainingRamp);
         }
         long phaseEndMs = 0;
