@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.signonce.guarantor.GuarantorConfig;
@@ -36,7 +37,7 @@ final class LoopbackOperator implements AutoCloseable {
     private final CertificateAuthority authority = CertificateAuthority.generate(ORGANIZATION);
     private final Map<String, ProductionEnvironment> environments = new TreeMap<>();
     private final AtomicReference<ShardMap> map = new AtomicReference<>();
-    private final List<Runnable> subscribers = new java.util.concurrent.CopyOnWriteArrayList<>();
+    private final List<Runnable> subscribers = new CopyOnWriteArrayList<>();
     private final NetworkDirectory directory;
     private final ProductionEnvironment driver;
 

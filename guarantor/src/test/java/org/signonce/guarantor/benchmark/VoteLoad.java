@@ -1,8 +1,11 @@
 package org.signonce.guarantor.benchmark;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.client.guarantor.GuarantorClient;
@@ -74,7 +77,7 @@ final class VoteLoad implements AutoCloseable {
 
     Sample takeSample() {
         return environment.callOnLoop(() -> {
-            java.lang.management.ThreadMXBean threads = java.lang.management.ManagementFactory.getThreadMXBean();
+            ThreadMXBean threads = ManagementFactory.getThreadMXBean();
             long cpuNanos = threads.getCurrentThreadCpuTime() + threads.getThreadCpuTime(signer.threadId());
             long[] sorted =
                     latenciesNanos.stream().mapToLong(Long::longValue).sorted().toArray();
@@ -98,7 +101,7 @@ final class VoteLoad implements AutoCloseable {
             List<Payment> batch =
                     Stream.generate(this::createPayment).limit(batchSize).toList();
             sendNanos = Math.max(sendNanos + intervalNanos, System.nanoTime());
-            java.util.concurrent.locks.LockSupport.parkNanos(sendNanos - System.nanoTime());
+            LockSupport.parkNanos(sendNanos - System.nanoTime());
             long startNanos = System.nanoTime();
             environment.execute(() -> client.requestVotes(
                     network.committee.operators().getFirst(),

@@ -1,5 +1,7 @@
 package org.signonce.simulator.guarantor;
 
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.signonce.protocol.rpc.Method;
@@ -42,13 +44,13 @@ final class Decorators {
 
     /** Returns {@code target} with the method {@code methodName} replaced by {@code replacement}. */
     static <T> T override(Class<T> type, T target, String methodName, Function<Object[], Object> replacement) {
-        return type.cast(java.lang.reflect.Proxy.newProxyInstance(
+        return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     try {
                         return method.getName().equals(methodName)
                                 ? replacement.apply(arguments)
                                 : method.invoke(target, arguments);
-                    } catch (java.lang.reflect.InvocationTargetException exception) {
+                    } catch (InvocationTargetException exception) {
                         throw exception.getCause();
                     }
                 }));

@@ -121,7 +121,11 @@ class ReconfigurationTest extends OperatorFixture {
         moveShard("n1", "n0", "n3");
 
         assertRefused(RefusalCode.LOCK_EXPIRED, conflictingPayment);
-        assertVoted(payments.createPayment(payments.createLock(lock.ownerKey(), 7, 86_400_000), 0, 1));
+        PaymentFactory.OwnedLock newLock = payments.createLock(lock.ownerKey(), 7, 86_400_000);
+        assertVoted(payments.createPayment(newLock, 0, 1));
+        // The client omits the proof again after a while, and must resend it.
+        simulation.runFor(Duration.ofSeconds(11));
+        assertVoted(payments.createPayment(newLock, 1, 1));
     }
 
     @Test

@@ -79,6 +79,21 @@ class SignerIncidentsTest extends OperatorFixture {
     }
 
     @Test
+    void doesNotStartWithoutTheFirstSegmentOfItsLog() {
+        assertVoted(spendEach(createLocks(100), 0));
+        assertVoted(payment);
+        assertVoted(payment);
+        SimulatedMachine machine = operator.getMachine("n0");
+        machine.setHaltAllowed(true);
+        SimulatedDisk disk = backUpDisk("n0");
+        disk.delete(disk.listFiles().getFirst());
+
+        restartNode("n0", disk);
+
+        assertThat(machine.getHaltReason().orElseThrow()).contains("its last checkpoint needs position 0");
+    }
+
+    @Test
     void catchesUpBeforeItVotesWithAnEmptyDisk() {
         assertVoted(payment);
         restartWithEmptyDisk("n0");
