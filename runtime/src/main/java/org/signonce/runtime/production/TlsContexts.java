@@ -81,7 +81,9 @@ final class TlsContexts {
     }
 
     private static SslContext buildContext(SslContextBuilder builder) throws SSLException {
+        // Netty passes the key through an in-memory key store. The default type, PKCS12, runs PBKDF2 for each context.
         return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+                .keyStoreType("JKS")
                 .protocols("TLSv1.3")
                 .build();
     }
