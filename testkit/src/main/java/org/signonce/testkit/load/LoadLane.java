@@ -101,7 +101,8 @@ final class LoadLane {
             maxLagNanos = Math.max(maxLagNanos, lagNanos);
         }
         long timeoutMs = traffic.tapTimeoutMillis() - lagNanos / 1_000_000;
-        if (timeoutMs < 1) {
+        // A generator that signs only taps that are about to expire never catches up.
+        if (2 * timeoutMs <= traffic.tapTimeoutMillis()) {
             unsentCount++;
             recorder.getStatistics(scheduledNanos).recordAttempt();
             return;
