@@ -54,6 +54,7 @@ public record BenchReport(
             int durationSeconds,
             double goodputPerSecond,
             double successRatio,
+            double minWindowSuccessRatio,
             Latency latencyMs) {}
 
     /** The attempts that were scheduled in one second of the measured interval. */

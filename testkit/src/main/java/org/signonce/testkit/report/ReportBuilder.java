@@ -56,7 +56,7 @@ public final class ReportBuilder {
                 total.getTimedOut(),
                 roundToTenth((double) total.getAccepted() / seconds.size()),
                 total.getSuccessRatio(),
-                findMinWindowSuccessRatio(),
+                findMinWindowSuccessRatio(0, seconds.size()),
                 BenchReport.Latency.of(total),
                 divideByTransfers(usage.cpuMicros()),
                 roundToTenth(workers.stream()
@@ -108,11 +108,11 @@ public final class ReportBuilder {
         }
     }
 
-    /** Considers a window starting at every second; a run shorter than a window is one window. */
-    private double findMinWindowSuccessRatio() {
-        int windowSeconds = Math.min(WINDOW_SECONDS, seconds.size());
+    /** Considers a window starting at every second; an interval shorter than a window is one window. */
+    private double findMinWindowSuccessRatio(int startSecond, int secondCount) {
+        int windowSeconds = Math.min(WINDOW_SECONDS, secondCount);
         double minRatio = 1;
-        for (int start = 0; start + windowSeconds <= seconds.size(); start++) {
+        for (int start = startSecond; start + windowSeconds <= startSecond + secondCount; start++) {
             minRatio = Math.min(minRatio, sumSeconds(start, windowSeconds).getSuccessRatio());
         }
         return minRatio;
@@ -128,6 +128,7 @@ public final class ReportBuilder {
                     phase.durationSeconds(),
                     roundToTenth((double) statistics.getAcceptedInTime() / phase.durationSeconds()),
                     statistics.getSuccessRatio(),
+                    findMinWindowSuccessRatio(startSecond, phase.durationSeconds()),
                     BenchReport.Latency.of(statistics)));
             startSecond += phase.durationSeconds();
         }
