@@ -40,6 +40,12 @@ public record TerminalConfig(
                 extraVotesMinAmount);
     }
 
+    /** Set it above the usual latency, or ordinary taps use up the budget for hedges. */
+    public TerminalConfig withHedgeDelayMillis(long millis) {
+        return new TerminalConfig(
+                acquirer, millis, flushIntervalMicros, maxPendingReversals, extraVotes, extraVotesMinAmount);
+    }
+
     public TerminalConfig withFlushIntervalMicros(long micros) {
         return new TerminalConfig(
                 acquirer, hedgeDelayMillis, micros, maxPendingReversals, extraVotes, extraVotesMinAmount);

@@ -62,7 +62,9 @@ final class TapDriver implements TerminalObserver {
         this.lane = lane;
         this.duplicateSender = new GatewayClient(environment);
         this.credentials = new GatewayCredential[merchants.getCount() * GATES_PER_MERCHANT];
-        TerminalConfig config = TerminalConfig.DEFAULT.withFlushIntervalMicros(traffic.terminalFlushIntervalMicros());
+        TerminalConfig config = TerminalConfig.DEFAULT
+                .withFlushIntervalMicros(traffic.terminalFlushIntervalMicros())
+                .withHedgeDelayMillis(traffic.terminalHedgeDelayMillis());
         this.terminals = TerminalHost.open(environment, directory, config, (_, _) -> null, this);
     }
 
