@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.signonce.client.ledger.MovementReader;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
@@ -47,6 +48,18 @@ final class ExportAudit {
         for (long height = 0; height <= lastHeight; height++) {
             previousHash = auditBatch(height, previousHash);
         }
+        balances.forEach((account, balance) -> auditMovements(account, balance, lastHeight));
+    }
+
+    private void auditMovements(PublicKey account, long expectedBalance, long lastHeight) {
+        var reader =
+                new MovementReader(ledger.client, account, MovementReader.Position.createEndOfBatch(lastHeight), 0, 16);
+        List<MovementReader.Item> items = ledger.readAllMovements(reader);
+        assertThat(reader.getStartBalance()).isEqualTo(expectedBalance);
+        assertThat(items.stream()
+                        .mapToLong(item -> item.movement().getSignedAmount())
+                        .sum())
+                .isEqualTo(expectedBalance);
     }
 
     private Hash auditBatch(long height, Hash previousHash) {

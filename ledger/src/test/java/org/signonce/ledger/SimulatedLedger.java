@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.MovementReader;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
@@ -255,6 +256,15 @@ final class SimulatedLedger {
 
     AccountStatus getAccount(PublicKey account) {
         return call(callback -> client.getAccount(account, callback));
+    }
+
+    List<MovementReader.Item> readAllMovements(MovementReader reader) {
+        List<MovementReader.Item> items = new ArrayList<>();
+        List<MovementReader.Item> page;
+        do {
+            page = call(reader::readMovements);
+        } while (items.addAll(page));
+        return items;
     }
 
     long getBalance(SigningKey key) {

@@ -19,6 +19,8 @@ import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
 import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.MovementPage;
+import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
@@ -183,6 +185,11 @@ public final class LedgerClient {
 
     public void getAccount(PublicKey account, Consumer<CallResult<AccountStatus>> callback) {
         call(routing.getAccountPartition(account), LedgerMethods.GET_ACCOUNT, account, callback);
+    }
+
+    /** Asks one partition; {@link MovementReader} merges the answers of all. */
+    public void getMovements(int partition, MovementQuery query, Consumer<CallResult<MovementPage>> callback) {
+        call(partition, LedgerMethods.GET_MOVEMENTS, query, callback);
     }
 
     /** Fails with {@code NOT_FOUND} until the batch that creates the lock has ended. */

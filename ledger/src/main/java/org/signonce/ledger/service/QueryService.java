@@ -100,6 +100,9 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_REGISTRY,
                 _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
+        serve(
+                LedgerMethods.GET_MOVEMENTS,
+                query -> new CallResult.Success<>(partition.getView().getMovements(query)));
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
         serveAsync(LedgerMethods.FIND_CONFLICTS, this::findConflicts);
         serveAsync(

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.PublicKey;
@@ -103,7 +104,9 @@ final class Accounts {
             long amount = Math.min(debt.amount(), getBalance(payer));
             addToBalance(findRow(payer), -amount);
             batch.addEntry(Entries.encodeRefundPayment(debt.spendId(), payer, debt.owner(), amount));
-            batch.creditAccount(debt.owner(), amount);
+            batch.recordMovement(payer, AccountMovement.of(AccountMovement.Kind.REFUND_PAID, amount, debt.spendId()));
+            batch.creditAccount(
+                    debt.owner(), AccountMovement.of(AccountMovement.Kind.REFUND_RECEIVED, amount, debt.spendId()));
             if (amount < debt.amount()) {
                 debts.addFirst(new Credit.RefundRequest(debt.spendId(), payer, debt.owner(), debt.amount() - amount));
             }

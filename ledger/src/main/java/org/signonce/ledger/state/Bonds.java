@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -57,7 +58,8 @@ final class Bonds {
         Bond bond = getOrCreateBond(operator);
         if (bond.amount > 0) {
             batch.addEntry(Entries.encodeBondRelease(operationId, operator, bond.amount));
-            batch.creditAccount(operator, bond.amount);
+            batch.creditAccount(
+                    operator, AccountMovement.of(AccountMovement.Kind.BOND_RELEASED, bond.amount, operationId));
             bond.amount = 0;
         }
     }
@@ -124,7 +126,8 @@ final class Bonds {
                 bond.amount -= payment;
                 bond.paidAmount = Accounts.addSaturated(bond.paidAmount, payment);
                 batch.addEntry(Entries.encodeClaimPayment(claim.spendId(), operator, claim.payee(), payment));
-                batch.creditAccount(claim.payee(), payment);
+                batch.creditAccount(
+                        claim.payee(), AccountMovement.of(AccountMovement.Kind.CLAIM_PAID, payment, claim.spendId()));
             }
             List<PublicKey> otherOperators = claim.operators().stream()
                     .filter(other -> !other.equals(operator))

@@ -9,6 +9,7 @@ import org.signonce.ledger.store.HistoryFile;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteReader;
@@ -36,6 +37,7 @@ final class OpenBatch {
     private final LedgerRouting routing;
     private final NetworkParameters parameters;
     private final HistoryFile history;
+    private final AccountHistory accountHistory;
     private final ByteWriter scratch = new ByteWriter();
     private final ByteWriter pendingEntries = new ByteWriter();
     private final Object2LongLinkedOpenHashMap<PublicKey> pendingAccountCredits = new Object2LongLinkedOpenHashMap<>();
@@ -45,10 +47,11 @@ final class OpenBatch {
     private long height = 1;
     private long netSent;
 
-    OpenBatch(LedgerRouting routing, HistoryFile history) {
+    OpenBatch(LedgerRouting routing, HistoryFile history, AccountHistory accountHistory) {
         this.routing = routing;
         this.parameters = routing.directory().parameters();
         this.history = history;
+        this.accountHistory = accountHistory;
         pendingPages = Stream.generate(ByteWriter::new)
                 .limit(routing.getPartitionCount())
                 .toList();
@@ -97,8 +100,14 @@ final class OpenBatch {
         pendingEntries.reset();
     }
 
-    void creditAccount(PublicKey account, long amount) {
-        pendingAccountCredits.addTo(account, amount);
+    /** Records a change that the caller has applied to a local account. */
+    void recordMovement(PublicKey account, AccountMovement movement) {
+        accountHistory.add(account, height, movement);
+    }
+
+    void creditAccount(PublicKey account, AccountMovement movement) {
+        recordMovement(account, movement);
+        pendingAccountCredits.addTo(account, movement.amount());
         if (pendingAccountCredits.size() >= MAX_PENDING_ACCOUNTS) {
             flushAccountCredits();
         }

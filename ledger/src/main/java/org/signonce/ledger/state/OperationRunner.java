@@ -5,6 +5,7 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
@@ -112,16 +113,28 @@ final class OperationRunner {
         }
         issuedTotal += issue.amount();
         batch.addEntry(Entries.encodeIssue(signed.id(), issue.account(), issue.amount()));
+        batch.recordMovement(
+                issue.account(), AccountMovement.of(AccountMovement.Kind.ISSUE, issue.amount(), signed.id()));
         accounts.credit(issue.account(), issue.amount());
         return Outcome.APPLIED;
     }
 
+    private boolean tryDebitSigner(SignedOperation signed, AccountMovement.Kind kind, long amount) {
+        boolean isDebited = accounts.tryDebit(signed.signer(), amount);
+        if (isDebited) {
+            batch.recordMovement(signed.signer(), AccountMovement.of(kind, amount, signed.id()));
+        }
+        return isDebited;
+    }
+
     private Outcome transfer(SignedOperation signed, Operation.Transfer transfer) {
-        if (!accounts.tryDebit(signed.signer(), transfer.amount())) {
+        if (!tryDebitSigner(signed, AccountMovement.Kind.TRANSFER_SENT, transfer.amount())) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
         batch.addEntry(Entries.encodeTransfer(signed.id(), signed.signer(), transfer.payee(), transfer.amount()));
-        batch.creditAccount(transfer.payee(), transfer.amount());
+        batch.creditAccount(
+                transfer.payee(),
+                AccountMovement.of(AccountMovement.Kind.TRANSFER_RECEIVED, transfer.amount(), signed.id()));
         return Outcome.APPLIED;
     }
 
@@ -130,7 +143,7 @@ final class OperationRunner {
             return Outcome.INVALID_TERMS;
         }
         long amount = funding.getTotalAmount();
-        if (!accounts.tryDebit(signed.signer(), amount)) {
+        if (!tryDebitSigner(signed, AccountMovement.Kind.LOCKS_FUNDED, amount)) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
         batch.addEntry(Entries.encodeFunding(
@@ -157,7 +170,7 @@ final class OperationRunner {
         if (!registry.isOperator(posting.operator())) {
             return Outcome.UNKNOWN_OPERATOR;
         }
-        if (!accounts.tryDebit(signed.signer(), posting.amount())) {
+        if (!tryDebitSigner(signed, AccountMovement.Kind.BOND_POSTED, posting.amount())) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
         batch.addEntry(Entries.encodeBondPosting(signed.id(), signed.signer(), posting.operator(), posting.amount()));

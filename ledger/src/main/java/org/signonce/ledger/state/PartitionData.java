@@ -17,6 +17,7 @@ record PartitionData(
         BatchArchive archive,
         RegistryReplica registry,
         Accounts accounts,
+        AccountHistory accountHistory,
         LockTable locks,
         SpendBook spends,
         ReclaimQueue reclaims,
@@ -26,7 +27,8 @@ record PartitionData(
         NetworkParameters parameters = setup.routing().directory().parameters();
         NetworkId networkId = parameters.networkId();
         HistoryIndex historyIndex = new HistoryIndex(networkId, history, setup.indexBucketCount(), setup.hashSeed());
-        OpenBatch batch = new OpenBatch(setup.routing(), history);
+        AccountHistory accountHistory = new AccountHistory(networkId, history, setup.hashSeed());
+        OpenBatch batch = new OpenBatch(setup.routing(), history, accountHistory);
         RegistryReplica registry = new RegistryReplica();
         LockTable locks = new LockTable(historyIndex, setup.hashSeed());
         return new PartitionData(
@@ -35,6 +37,7 @@ record PartitionData(
                 new BatchArchive(parameters, setup.partition(), setup.ledgerKey(), history),
                 registry,
                 new Accounts(batch, setup.hashSeed()),
+                accountHistory,
                 locks,
                 new SpendBook(locks, new SpendHistory(networkId, history), historyIndex),
                 new ReclaimQueue(parameters, locks, batch),
@@ -43,7 +46,9 @@ record PartitionData(
     }
 
     List<LongTable> getTables() {
-        return Stream.concat(Stream.of(historyIndex.getTable(), accounts.getTable()), locks.getTables().stream())
+        return Stream.concat(
+                        Stream.of(historyIndex.getTable(), accounts.getTable(), accountHistory.getTable()),
+                        locks.getTables().stream())
                 .toList();
     }
 
@@ -53,6 +58,7 @@ record PartitionData(
         archive.save(writer);
         registry.save(writer);
         accounts.save(writer);
+        accountHistory.save(writer);
         locks.save(writer);
         reclaims.save(writer);
         bonds.save(writer);
@@ -65,6 +71,7 @@ record PartitionData(
         archive.restore(reader);
         registry.restore(reader);
         accounts.restore(reader);
+        accountHistory.restore(reader);
         locks.restore(reader);
         reclaims.restore(reader);
         bonds.restore(reader);

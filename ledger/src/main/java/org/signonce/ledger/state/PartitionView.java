@@ -8,6 +8,8 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.MovementPage;
+import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
@@ -58,6 +60,10 @@ public final class PartitionView {
                 data.accounts().getBalance(account),
                 data.accounts().getDebt(account),
                 data.registry().findReversalKey(account));
+    }
+
+    public MovementPage getMovements(MovementQuery query) {
+        return data.accountHistory().getMovements(query);
     }
 
     public BondStatus getBond(PublicKey operator) {

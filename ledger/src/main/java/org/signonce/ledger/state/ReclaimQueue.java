@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -80,7 +81,7 @@ final class ReclaimQueue {
             Hash lockId = locks.getId(row);
             long amount = locks.close(lock, LockStatus.State.RECLAIMED);
             batch.addEntry(Entries.encodeReclaim(lockId, lock.terms().owner(), amount));
-            batch.creditAccount(lock.terms().owner(), amount);
+            batch.creditAccount(lock.terms().owner(), AccountMovement.of(AccountMovement.Kind.RECLAIM, amount, lockId));
         }
     }
 }

@@ -10,6 +10,7 @@ import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteReader;
@@ -110,7 +111,8 @@ final class Settlement {
 
     private Outcome creditPayee(Spend spend, SpendNote note) {
         if (note.reversal() != null) {
-            batch.creditAccount(spend.owner(), spend.amount());
+            batch.creditAccount(
+                    spend.owner(), AccountMovement.of(AccountMovement.Kind.RETURNED_SPEND, spend.amount(), spend.id()));
             return Outcome.RETURNED;
         }
         Lock payeeLock = spend.getPayeeLock();
@@ -118,7 +120,11 @@ final class Settlement {
             batch.createLock(payeeLock);
             return Outcome.SETTLED;
         }
-        batch.creditAccount(spend.payee().key(), spend.amount());
+        batch.creditAccount(
+                spend.payee().key(),
+                payeeLock == null
+                        ? AccountMovement.ofPayment(spend)
+                        : AccountMovement.of(AccountMovement.Kind.SPEND_TO_INVALID_LOCK, spend.amount(), spend.id()));
         return payeeLock == null ? Outcome.SETTLED : Outcome.SETTLED_TO_ACCOUNT;
     }
 

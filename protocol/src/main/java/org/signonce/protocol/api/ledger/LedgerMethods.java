@@ -99,6 +99,10 @@ public final class LedgerMethods {
     public static final Method<Long, List<Evidence>> POLL_EVIDENCE =
             define(322, "poll_evidence", NUMBER_CODEC, Evidence.CODEC.toListCodec("evidence count", MAX_QUERY_ITEMS));
 
+    /** Every partition holds a part of an account's movements. */
+    public static final Method<MovementQuery, MovementPage> GET_MOVEMENTS =
+            define(323, "get_movements", Codec.of(MovementQuery::readFrom), Codec.of(MovementPage::readFrom));
+
     private LedgerMethods() {}
 
     private static <Q, R> Method<Q, R> define(int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {

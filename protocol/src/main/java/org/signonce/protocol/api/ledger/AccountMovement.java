@@ -1,0 +1,92 @@
+package org.signonce.protocol.api.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+
+/**
+ * One credit or debit of an account.
+ *
+ * @param amount positive; {@code kind} gives the direction
+ * @param reference the ID of the spend, operation or lock that caused it
+ * @param spend present exactly for a {@code PAYMENT}
+ */
+public record AccountMovement(
+        Kind kind, long amount, Hash reference, @Nullable Spend spend) {
+    /** The order is the wire and disk format. */
+    public enum Kind {
+        PAYMENT(true),
+        REFUND_PAID(false),
+        REFUND_RECEIVED(true),
+        CLAIM_PAID(true),
+        RETURNED_SPEND(true),
+        SPEND_TO_INVALID_LOCK(true),
+        RECLAIM(true),
+        ISSUE(true),
+        TRANSFER_SENT(false),
+        TRANSFER_RECEIVED(true),
+        LOCKS_FUNDED(false),
+        BOND_POSTED(false),
+        BOND_RELEASED(true);
+
+        private static final List<Kind> BY_ID = List.of(values());
+
+        private final boolean isCredit;
+
+        Kind(boolean isCredit) {
+            this.isCredit = isCredit;
+        }
+    }
+
+    public AccountMovement {
+        if ((spend != null) != (kind == Kind.PAYMENT)) {
+            throw new IllegalArgumentException("kind %s does not match spend %s".formatted(kind, spend));
+        }
+    }
+
+    public static AccountMovement ofPayment(Spend spend) {
+        return new AccountMovement(Kind.PAYMENT, spend.amount(), spend.id(), spend);
+    }
+
+    public static AccountMovement of(Kind kind, long amount, Hash reference) {
+        return new AccountMovement(kind, amount, reference, null);
+    }
+
+    /** Reads a movement of {@code account}, which the encoding omits. */
+    public static AccountMovement readFrom(ByteReader reader, PublicKey account) {
+        Kind kind = Kind.BY_ID.get(reader.readBoundedInt("movement kind", Kind.BY_ID.size() - 1));
+        if (kind != Kind.PAYMENT) {
+            return of(kind, reader.readVarint(), Hash.readFrom(reader));
+        }
+        return ofPayment(new Spend(
+                reader.getNetworkId(),
+                PublicKey.readFrom(reader),
+                Committee.readId(reader),
+                reader.readList("input count", Spend.MAX_INPUTS, Input::readFrom),
+                new Payee.Account(account),
+                PaymentId.readFrom(reader)));
+    }
+
+    /** Returns the change of the account's balance. */
+    public long getSignedAmount() {
+        return kind.isCredit ? amount : -amount;
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarint(Kind.BY_ID.indexOf(kind));
+        if (spend == null) {
+            writer.writeVarint(amount).write(reference);
+        } else {
+            writer.write(spend.owner()).writeVarint(spend.committeeId());
+            writer.writeList(spend.inputs()).write(spend.paymentId());
+        }
+    }
+}
