@@ -23,6 +23,10 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-csv</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.signonce</groupId>
       <artifactId>signonce-protocol</artifactId>
       <version>${project.version}</version>

@@ -16,6 +16,19 @@ public record PaymentId(long terminalId, long nonceHigh, long nonceLow) implemen
         return new PaymentId(terminalId, random.nextLong(), random.nextLong());
     }
 
+    /** Parses the result of {@link #toString}. */
+    public static PaymentId parse(String text) {
+        int nonceStart = text.indexOf('-') + 1;
+        if (nonceStart < 2 || text.length() != nonceStart + 32) {
+            throw new IllegalArgumentException(
+                    "a payment ID is a decimal terminal ID, a hyphen and 32 hexadecimal digits");
+        }
+        return new PaymentId(
+                Long.parseLong(text, 0, nonceStart - 1, 10),
+                HexFormat.fromHexDigitsToLong(text, nonceStart, nonceStart + 16),
+                HexFormat.fromHexDigitsToLong(text, nonceStart + 16, nonceStart + 32));
+    }
+
     public static PaymentId readFrom(ByteReader reader) {
         return new PaymentId(reader.readVarint(), reader.readLong(), reader.readLong());
     }

@@ -2,12 +2,16 @@ package org.signonce.cli.merchant;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.NetworkOptions;
 import org.signonce.cli.Output;
+import org.signonce.cli.cluster.ClusterOption;
 import org.signonce.client.Ledger;
+import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.Role;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -87,6 +91,32 @@ public final class MerchantCommand {
             AtomicFiles.writePrivate(apiKeyFile, credential.toApiKey() + "\n");
             output.printResult(Map.of("merchant", merchant, "file", apiKeyFile.toString()), "Wrote " + apiKeyFile);
         }
+    }
+
+    @Command(name = "endpoints", description = "Print the URLs of a local cluster's HTTP API, one per gateway.")
+    void printEndpoints(
+            @Mixin ClusterOption cluster,
+            @Option(
+                            names = "--write-ca",
+                            paramLabel = "FILE",
+                            description = "Also write the certificate that clients must trust.")
+                    @Nullable
+                    Path certificateFile,
+            @Mixin Output output)
+            throws IOException {
+        Deployment deployment = Deployment.load(cluster.getDirectory());
+        if (certificateFile != null) {
+            AtomicFiles.writePublic(
+                    certificateFile,
+                    deployment
+                            .getOrganization(Deployment.ACQUIRER_ORGANIZATION)
+                            .readAuthority()
+                            .getCertificatePem());
+        }
+        List<String> urls = deployment.listNodes(Role.GATEWAY).stream()
+                .map(node -> "https://" + node.host() + ":" + node.servicePort())
+                .toList();
+        output.printResult(Map.of("urls", urls), String.join("\n", urls));
     }
 
     @Command(name = "balance", description = "Print a merchant's ledger account, including unconfirmed batches.")

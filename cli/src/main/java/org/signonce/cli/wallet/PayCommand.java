@@ -34,8 +34,6 @@ import picocli.CommandLine.Option;
 final class PayCommand extends WalletSubcommand {
     private record Paid(Hash spendId, long amount, PublicKey merchant, long latencyMillis, long spendable) {}
 
-    private record Signed(Hash spendId, String payment) {}
-
     private static final class Price {
         @Option(names = "--amount", paramLabel = "N", description = "The price.")
         long amount;
@@ -68,10 +66,8 @@ final class PayCommand extends WalletSubcommand {
                 payAtTerminal(network, wallet);
             } else {
                 byte[] invoice = HexFormat.of().parseHex(price.invoiceHex);
-                Payment payment =
-                        wallet.pay(Invoice.CODEC.decode(network.parameters().networkId(), invoice));
-                String paymentHex = HexFormat.of().formatHex(payment.encode());
-                output.printResult(new Signed(payment.id(), paymentHex), paymentHex);
+                printPayment(
+                        wallet.pay(Invoice.CODEC.decode(network.parameters().networkId(), invoice)));
             }
         }
     }

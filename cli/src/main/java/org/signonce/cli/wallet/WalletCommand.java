@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
             WalletCommand.Create.class,
             FundCommand.class,
             PayCommand.class,
+            SignCommand.class,
             WalletCommand.Send.class,
             WalletCommand.ShowBalance.class,
             WalletCommand.Synchronize.class,

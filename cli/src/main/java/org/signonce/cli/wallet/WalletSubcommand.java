@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.signonce.cli.CommandException;
@@ -17,7 +18,9 @@ import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.cluster.Deployment;
+import org.signonce.protocol.Payment;
 import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
@@ -33,6 +36,8 @@ abstract class WalletSubcommand implements Callable<Integer> {
 
     private static final String NETWORK_FILE = "network.json";
     private static final String CLUSTER_LINK_FILE = "cluster.path";
+
+    private record Signed(Hash spendId, String payment) {}
 
     @Mixin
     final Output output = new Output();
@@ -99,6 +104,11 @@ abstract class WalletSubcommand implements Callable<Integer> {
     /** Returns a timeout that covers the confirmation of a batch several times. */
     Duration getConfirmationTimeout() {
         return Duration.ofMillis(3 * readNetwork().parameters().getSettlementMarginMillis() + 30_000);
+    }
+
+    void printPayment(Payment payment) {
+        String paymentHex = HexFormat.of().formatHex(payment.encode());
+        output.printResult(new Signed(payment.id(), paymentHex), paymentHex);
     }
 
     void printBalance(Balance balance) {

@@ -1,14 +1,17 @@
 package org.signonce.cluster.node;
 
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.Role;
 import org.signonce.gateway.AcquirerSecrets;
 import org.signonce.gateway.GatewayConfig;
 import org.signonce.gateway.GatewayNode;
+import org.signonce.gateway.http.HttpGatewayNode;
 import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.GuarantorNode;
 import org.signonce.guarantor.control.ControllerConfig;
@@ -19,11 +22,13 @@ import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.ledger.LedgerConfig;
 import org.signonce.ledger.LedgerNode;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.tls.TlsIdentity;
 import org.signonce.watchtower.WatchtowerConfig;
@@ -119,7 +124,14 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         Path secretFile = NodeConfig.requireKey("token_secret_file", config.tokenSecretFile());
         var secrets = new AcquirerSecrets(KeyFiles.readSecret(configFile.resolveSibling(secretFile)), readSigningKey());
         GatewayConfig settings = readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
-        return new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
+        var gateway = new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
+        if (config.httpPort() == null || !(environment instanceof ProductionEnvironment production)) {
+            return gateway;
+        }
+        var address = new InetSocketAddress(
+                Objects.requireNonNullElse(config.listenHost(), getEndpoint().host()), config.httpPort());
+        return new HttpGatewayNode(
+                production, gateway, directory, new TokenAuthority(secrets.tokenSecret()), identity, address);
     }
 
     private <T> T readSettings(T defaults, Class<T> type) {

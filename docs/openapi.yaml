@@ -1,0 +1,283 @@
+openapi: 3.1.0
+info:
+  title: signonce gateway API
+  version: "1"
+  description: |
+    Takes payments for a merchant, and reports their settlement. Amounts are integers in minor units.
+    Any gateway of the acquirer serves any request, and every request may be repeated.
+    integration-guide.md explains the flow and lists the limits.
+servers:
+  - url: https://{host}:{port}
+    variables:
+      host: {default: 127.0.0.1}
+      port: {default: "443", description: The gateway's `http_port`.}
+security:
+  - apiKey: []
+paths:
+  /v1/payments:
+    post:
+      operationId: submitPayment
+      summary: Submit a payment
+      description: Release the goods only after a 200. Reverse every payment that did not get one in time.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Submission"}
+      responses:
+        "200":
+          description: Accepted. The certificate is durable and will be settled.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listPayments
+      summary: List the payments that credited the merchant, newest batch first
+      description: Needs the merchant's key. A page may be short; the list ends when `next_cursor` is absent.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 25}}
+        - {name: cursor, in: query, description: The `next_cursor` of the previous page., schema: {type: string}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [payments]
+                additionalProperties: false
+                properties:
+                  payments: {type: array, items: {$ref: "#/components/schemas/Payment"}}
+                  next_cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/payment-batches:
+    post:
+      operationId: submitPaymentBatch
+      summary: Submit up to 256 independent payments
+      description: The response waits for the slowest payment. An invalid item fails alone.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [payments]
+              additionalProperties: false
+              properties:
+                payments: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/Submission"}}
+      responses:
+        "200":
+          description: One result per payment, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                additionalProperties: false
+                properties:
+                  results:
+                    type: array
+                    items:
+                      oneOf:
+                        - type: object
+                          required: [payment]
+                          additionalProperties: false
+                          properties:
+                            payment: {$ref: "#/components/schemas/Payment"}
+                        - $ref: "#/components/schemas/Error"
+        default: {$ref: "#/components/responses/Error"}
+  /v1/payments/{id}:
+    get:
+      operationId: getPayment
+      summary: Look up a payment's state on the ledger
+      description: An accepted payment is `payment_not_found` until its certificate has reached the ledger.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The payment.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/payments/{id}/refunds:
+    post:
+      operationId: refundPayment
+      summary: Pay part or all of a payment back
+      description: Needs the merchant's key. Requests with equal `id`, `refund_id` and `amount` take effect once.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [refund_id, amount]
+              additionalProperties: false
+              properties:
+                refund_id: {type: string, minLength: 1, maxLength: 255}
+                amount: {$ref: "#/components/schemas/Amount"}
+      responses:
+        "200":
+          description: The ledger has recorded the refund.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [refund_id, spend_id, amount]
+                additionalProperties: false
+                properties:
+                  refund_id: {type: string}
+                  spend_id: {$ref: "#/components/schemas/Hex"}
+                  amount: {$ref: "#/components/schemas/Amount"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reversals:
+    post:
+      operationId: reversePayment
+      summary: Cancel a payment, whether or not it was accepted
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [payment]
+              additionalProperties: false
+              properties:
+                payment: {$ref: "#/components/schemas/Hex", description: The bytes from the wallet.}
+      responses:
+        "200":
+          description: The ledger has recorded the reversal. The status is `voided` or `refund_due`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/settlement:
+    get:
+      operationId: getSettlementStatus
+      summary: Read the merchant's account and the ledger's progress
+      description: Needs the merchant's key.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [merchant, balance, refund_debt, reversal_key_registered, sealed_height, confirmed_height,
+                           confirmed_time, batch_interval_millis]
+                additionalProperties: false
+                properties:
+                  merchant: {$ref: "#/components/schemas/Hex"}
+                  balance: {type: integer, format: int64, description: Includes unconfirmed batches.}
+                  refund_debt: {type: integer, format: int64, description: Refunds that later credits will pay.}
+                  reversal_key_registered: {type: boolean}
+                  sealed_height: {type: integer, format: int64}
+                  confirmed_height: {type: integer, format: int64}
+                  confirmed_time: {type: string, format: date-time, description: The ledger time of that batch.}
+                  batch_interval_millis: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/settlement/report:
+    get:
+      operationId: getSettlementReport
+      summary: Download every credit and debit in a range of confirmed batches
+      description: Needs the merchant's key. Both bounds are inclusive. A complete report ends with `opening_balance`.
+      parameters:
+        - {name: from_height, in: query, schema: {type: integer, format: int64, minimum: 1, default: 1}}
+        - name: to_height
+          in: query
+          description: The default is the newest confirmed batch.
+          schema: {type: integer, format: int64, minimum: 1}
+      responses:
+        "200":
+          description: The columns are type, height, ledger_time, amount, balance, reference, payment_id and id.
+          content:
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/evidence:
+    get:
+      operationId: streamEvidence
+      summary: Follow the evidence against operators that signed a coin twice
+      description: Starts with retained evidence. Events may repeat after a reconnection.
+      parameters:
+        - {name: Last-Event-ID, in: header, schema: {type: string}}
+      responses:
+        "200":
+          description: Server-sent events of the type `evidence`, whose data is an `Evidence` object.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer, description: A key from `signonce merchant api-key`.}
+  parameters:
+    Id: {name: id, in: path, required: true, description: The payment's `id`., schema: {type: string}}
+  responses:
+    Error:
+      description: An error, with a status of 400 or above.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Hex: {type: string, pattern: "^[0-9a-f]+$"}
+    Amount: {type: integer, format: int64, minimum: 1}
+    PaymentId:
+      type: string
+      pattern: "^[0-9]+-[0-9a-f]{32}$"
+      description: The terminal's ID and a random nonce, which the terminal issues for one tap.
+    Submission:
+      type: object
+      required: [payment, payment_id, amount]
+      additionalProperties: false
+      properties:
+        payment: {$ref: "#/components/schemas/Hex", description: The bytes from the wallet.}
+        payment_id: {$ref: "#/components/schemas/PaymentId"}
+        amount: {$ref: "#/components/schemas/Amount", description: The price.}
+        timeout_millis: {type: integer, minimum: 1, maximum: 10000, default: 5000}
+        extra_votes: {type: integer, minimum: 0, maximum: 31, default: 0, description: Votes beyond the threshold.}
+    Payment:
+      type: object
+      required: [id, spend_id, payment_id, amount, status]
+      additionalProperties: false
+      properties:
+        id: {type: string, pattern: "^pay_[A-Za-z0-9_-]+$", maxLength: 1024}
+        spend_id: {$ref: "#/components/schemas/Hex"}
+        payment_id: {$ref: "#/components/schemas/PaymentId"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        status: {type: string, enum: [accepted, received, confirmed, claimed, voided, refund_due]}
+        refunded_amount: {type: integer, format: int64, minimum: 0, description: Present in lookups and lists.}
+    Evidence:
+      type: object
+      required: [operator, owner, first_spend_id, second_spend_id, evidence]
+      additionalProperties: false
+      properties:
+        operator: {$ref: "#/components/schemas/Hex"}
+        owner: {$ref: "#/components/schemas/Hex"}
+        first_spend_id: {$ref: "#/components/schemas/Hex"}
+        second_spend_id: {$ref: "#/components/schemas/Hex"}
+        evidence: {$ref: "#/components/schemas/Hex", description: The input of `signonce evidence verify`.}
+    Error:
+      type: object
+      required: [error]
+      additionalProperties: false
+      properties:
+        error:
+          type: object
+          required: [code, message, param, retryable]
+          additionalProperties: false
+          properties:
+            code:
+              type: string
+              enum: [malformed_request, invalid_parameter, unauthenticated, merchant_key_required, payment_not_found,
+                     route_not_found, body_too_large, batch_not_confirmed, timed_out, pending, internal_error,
+                     invalid_signature, invalid_lock_proof, lock_mismatch, range_out_of_bounds, unknown_committee,
+                     insufficient_votes, conflict, lock_expired, unknown_lock, wrong_payee, wrong_amount,
+                     wrong_payment_id, reversed, wrong_shard, proof_required, no_time_bound, quorum_unavailable,
+                     overloaded, unavailable, not_settled, refund_limit_exceeded, reversal_key_unregistered]
+            message: {type: string}
+            param: {type: [string, "null"], description: The offending field or header.}
+            retryable: {type: boolean}

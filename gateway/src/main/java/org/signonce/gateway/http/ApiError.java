@@ -1,0 +1,73 @@
+package org.signonce.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * The error object of the HTTP API.
+ *
+ * @param param the offending field, query parameter or header, if there is one
+ * @param retryable whether the same request may succeed later
+ */
+record ApiError(
+        int status, String code, String message, @Nullable String param, boolean retryable) {
+    static final ApiError UNAUTHENTICATED = new ApiError(
+            401,
+            "unauthenticated",
+            "the Authorization header must be 'Bearer' and a valid API key",
+            "Authorization",
+            false);
+    static final ApiError MERCHANT_KEY_REQUIRED = new ApiError(
+            403,
+            "merchant_key_required",
+            "this request needs the merchant's API key, not a terminal's",
+            "Authorization",
+            false);
+    static final ApiError PAYMENT_NOT_FOUND =
+            new ApiError(404, "payment_not_found", "the ledger holds no such payment for this API key", "id", false);
+    static final ApiError TIMED_OUT = new ApiError(
+            504, "timed_out", "no quorum arrived within timeout_millis; retry or reverse the payment", null, true);
+    static final ApiError PENDING = new ApiError(
+            504, "pending", "the payment is not accepted but may still settle; retry or reverse it", null, true);
+    static final ApiError OVERLOADED = ofRefusal(RefusalCode.OVERLOADED);
+    static final ApiError INTERNAL = new ApiError(500, "internal_error", "the gateway failed; see its log", null, true);
+
+    static ApiError ofInvalidParameter(String param, String requirement) {
+        return new ApiError(400, "invalid_parameter", param + " " + requirement, param, false);
+    }
+
+    static ApiError ofMalformedRequest(String message) {
+        return new ApiError(400, "malformed_request", message, null, false);
+    }
+
+    static ApiError ofLedgerFailure(CallResult.Failure<?> failure) {
+        return new ApiError(503, "unavailable", "a ledger partition did not answer: " + failure.code(), null, true);
+    }
+
+    static ApiError ofRefusal(RefusalCode refusal) {
+        int status = switch (refusal) {
+            case NOT_SETTLED, REVERSAL_KEY_UNREGISTERED, REFUND_LIMIT_EXCEEDED -> 409;
+            default -> refusal.isRetryable() ? 503 : 402;
+        };
+        String param = switch (refusal) {
+            case WRONG_AMOUNT, REFUND_LIMIT_EXCEEDED -> "amount";
+            case WRONG_PAYMENT_ID -> "payment_id";
+            default -> refusal.isRetryable() ? null : "payment";
+        };
+        return new ApiError(status, refusal.getExternalName(), refusal.getDescription(), param, refusal.isRetryable());
+    }
+
+    /** Returns the JSON form, in which {@code param} is present even if it is null. */
+    JsonNode toJson() {
+        var body = Json.getMapper().createObjectNode();
+        body.putObject("error")
+                .put("code", code)
+                .put("message", message)
+                .put("param", param)
+                .put("retryable", retryable);
+        return body;
+    }
+}

@@ -1,0 +1,32 @@
+package org.signonce.gateway.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.function.Supplier;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.crypto.PublicKey;
+
+/**
+ * An authenticated request with its whole body.
+ *
+ * @param pathId the path's {@code {id}} segment, or the empty string
+ */
+record ApiRequest(
+        GatewayCredential credential, HttpRequest head, QueryStringDecoder uri, String pathId, Supplier<byte[]> body) {
+    Parameters parseBody(List<String> names) {
+        return Parameters.parseBody(body.get(), names);
+    }
+
+    Parameters parseQuery(String... names) {
+        return Parameters.parseQuery(uri, List.of(names));
+    }
+
+    /** Returns the merchant's account, or rejects a terminal's API key. */
+    PublicKey requireMerchant() {
+        if (!credential.isMerchantWide()) {
+            throw new ApiException(ApiError.MERCHANT_KEY_REQUIRED);
+        }
+        return credential.merchant();
+    }
+}

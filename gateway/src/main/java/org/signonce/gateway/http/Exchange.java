@@ -1,0 +1,110 @@
+package org.signonce.gateway.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.UncheckedIOException;
+import org.signonce.runtime.config.Json;
+
+/** Sends the response to one request: either whole, or as a stream. Writes to a closed connection are discarded. */
+final class Exchange {
+    private final Channel channel;
+    private final HttpConnection connection;
+    private final boolean keepsAlive;
+    private boolean isStreaming;
+
+    Exchange(Channel channel, HttpConnection connection, boolean keepsAlive) {
+        this.channel = channel;
+        this.connection = connection;
+        this.keepsAlive = keepsAlive;
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    long getConnectionId() {
+        return connection.getId();
+    }
+
+    void sendJson(Object body) {
+        sendBytes(200, "application/json", encodeJson(body));
+    }
+
+    /** Once a stream has started, closes the connection instead, so that the client sees an incomplete transfer. */
+    void sendError(ApiError error) {
+        if (isStreaming) {
+            connection.close();
+        } else {
+            sendBytes(error.status(), "application/json", encodeJson(error.toJson()));
+        }
+    }
+
+    void sendBytes(int status, String contentType, byte[] body) {
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+        HttpUtil.setContentLength(response, body.length);
+        setHeaders(response, contentType);
+        writeMessage(response, this::finishResponse);
+    }
+
+    void startStream(String contentType) {
+        isStreaming = true;
+        var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        HttpUtil.setTransferEncodingChunked(response, true);
+        setHeaders(response, contentType);
+        writeMessage(response, () -> {});
+    }
+
+    /** Runs {@code onWritten} in a later task, once the socket has taken the chunk. It never runs after a failure. */
+    void sendChunk(byte[] chunk, Runnable onWritten) {
+        writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), onWritten);
+    }
+
+    void endStream() {
+        writeMessage(LastHttpContent.EMPTY_LAST_CONTENT, this::finishResponse);
+    }
+
+    /** Runs {@code listener} once, when the response is complete or the connection has closed. */
+    void addEndListener(Runnable listener) {
+        connection.addEndListener(listener);
+    }
+
+    static byte[] encodeJson(Object value) {
+        try {
+            return Json.getMapper().writeValueAsBytes(value);
+        } catch (JsonProcessingException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void setHeaders(HttpResponse response, String contentType) {
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+        if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        HttpUtil.setKeepAlive(response, keepsAlive);
+        connection.countResponse(response.status().code());
+    }
+
+    private void finishResponse() {
+        connection.finishExchange(keepsAlive);
+    }
+
+    private void writeMessage(HttpObject message, Runnable onWritten) {
+        var _ = channel.writeAndFlush(message)
+                .addListener(write -> connection.handleWrite(write.isSuccess(), onWritten));
+    }
+}

@@ -1,0 +1,241 @@
+package org.signonce.gateway.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.runtime.Environment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the requests of one connection and serves them one at a time. It authenticates a request before it buffers the
+ * body, and stops reading while a pipelined request waits.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final int MAX_BODY_BYTES = 1 << 20;
+
+    /** For the handshake and the first request's head, and for each body. */
+    private static final long READ_TIMEOUT_MILLIS = 10_000;
+
+    /** Between requests, and between the writes of a response. */
+    private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final ApiError BODY_TOO_LARGE =
+            new ApiError(413, "body_too_large", "the body exceeds %d bytes".formatted(MAX_BODY_BYTES), null, false);
+
+    private final Environment environment;
+    private final HttpServer server;
+    private final Channel channel;
+    private final long id;
+    private final ArrayDeque<HttpObject> pipelined = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> endListeners = new ArrayDeque<>();
+    private State state = State.READING;
+    private @Nullable PartialRequest partial;
+    private int reservedBytes;
+    private long deadlineMillis;
+
+    private enum State {
+        READING,
+        RESPONDING,
+        /** Input is discarded until the client closes, because closing with unread input could lose the response. */
+        REJECTED
+    }
+
+    private record PartialRequest(ApiRequest request, Router.RequestHandler handler, ByteArrayOutputStream body) {}
+
+    HttpConnection(Environment environment, HttpServer server, Channel channel, long id) {
+        this.environment = environment;
+        this.server = server;
+        this.channel = channel;
+        this.id = id;
+        setTimeout(READ_TIMEOUT_MILLIS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (state == State.RESPONDING) {
+            pipelined.add((HttpObject) message);
+            channel.config().setAutoRead(false);
+        } else {
+            handleMessage((HttpObject) message);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        state = State.REJECTED;
+        pipelined.forEach(ReferenceCountUtil::release);
+        pipelined.clear();
+        releaseRequest();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOG.warn("closing the HTTP connection from {}", channel.remoteAddress(), cause);
+        }
+        close();
+    }
+
+    long getId() {
+        return id;
+    }
+
+    boolean isExpired() {
+        return environment.getMonotonicMillis() >= deadlineMillis;
+    }
+
+    void close() {
+        var _ = channel.close();
+    }
+
+    void countResponse(int status) {
+        server.countResponse(status);
+    }
+
+    void addEndListener(Runnable listener) {
+        if (channel.isActive()) {
+            endListeners.add(listener);
+        } else {
+            listener.run();
+        }
+    }
+
+    void handleWrite(boolean isSuccess, Runnable onWritten) {
+        if (!isSuccess) {
+            close();
+        } else if (state != State.REJECTED) {
+            setTimeout(IDLE_TIMEOUT_MILLIS);
+            environment.execute(onWritten);
+        }
+    }
+
+    void finishExchange(boolean keepsAlive) {
+        releaseRequest();
+        if (!keepsAlive || !channel.isActive()) {
+            close();
+            return;
+        }
+        state = State.READING;
+        while (state != State.RESPONDING && !pipelined.isEmpty()) {
+            handleMessage(pipelined.removeFirst());
+        }
+        channel.config().setAutoRead(pipelined.isEmpty());
+    }
+
+    private void handleMessage(HttpObject message) {
+        try {
+            if (state == State.REJECTED) {
+                return;
+            }
+            if (message.decoderResult().isFailure()) {
+                throw new ApiException(
+                        ApiError.ofMalformedRequest("the request is not valid HTTP/1.1, or its head is too long"));
+            }
+            if (message instanceof HttpRequest head) {
+                beginRequest(head);
+            }
+            if (message instanceof HttpContent content) {
+                appendContent(Objects.requireNonNull(partial), content);
+            }
+        } catch (ApiException exception) {
+            rejectConnection(exception.getError());
+        } catch (IOException | RuntimeException exception) {
+            LOG.error("cannot serve an HTTP request", exception);
+            rejectConnection(ApiError.INTERNAL);
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    private void beginRequest(HttpRequest head) {
+        if (!head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+            throw new ApiException(ApiError.ofMalformedRequest("the protocol version must be HTTP/1.1"));
+        }
+        GatewayCredential credential = server.authenticate(this, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        var uri = new QueryStringDecoder(head.uri());
+        Router.Match match = server.getRouter().matchRoute(head.method(), uri.rawPath());
+        if (HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES) {
+            throw new ApiException(BODY_TOO_LARGE);
+        }
+        if (HttpUtil.is100ContinueExpected(head)) {
+            var _ = channel.writeAndFlush(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+        var body = new ByteArrayOutputStream(0);
+        partial = new PartialRequest(
+                new ApiRequest(credential, head, uri, match.pathId(), body::toByteArray), match.handler(), body);
+        setTimeout(READ_TIMEOUT_MILLIS);
+    }
+
+    private void appendContent(PartialRequest current, HttpContent content) throws IOException {
+        int length = content.content().readableBytes();
+        if (reservedBytes + length > MAX_BODY_BYTES) {
+            throw new ApiException(BODY_TOO_LARGE);
+        }
+        if (!server.getBodyByteLimiter()
+                .tryAcquire(current.request().credential().merchant(), length)) {
+            throw new ApiException(ApiError.OVERLOADED);
+        }
+        reservedBytes += length;
+        content.content().readBytes(current.body(), length);
+        if (content instanceof LastHttpContent) {
+            dispatchRequest(current);
+        }
+    }
+
+    private void dispatchRequest(PartialRequest current) {
+        state = State.RESPONDING;
+        setTimeout(IDLE_TIMEOUT_MILLIS);
+        var exchange = new Exchange(
+                channel, this, HttpUtil.isKeepAlive(current.request().head()));
+        try {
+            Consumer<Exchange> action = current.handler().prepareAction(current.request());
+            environment.execute(() -> action.accept(exchange));
+        } catch (ApiException exception) {
+            exchange.sendError(exception.getError());
+        }
+    }
+
+    private void rejectConnection(ApiError error) {
+        state = State.REJECTED;
+        releaseRequest();
+        setTimeout(READ_TIMEOUT_MILLIS);
+        new Exchange(channel, this, /* keepsAlive= */ false).sendError(error);
+    }
+
+    private void releaseRequest() {
+        if (partial != null) {
+            server.getBodyByteLimiter().release(partial.request().credential().merchant(), reservedBytes);
+        }
+        partial = null;
+        reservedBytes = 0;
+        while (!endListeners.isEmpty()) {
+            endListeners.removeFirst().run();
+        }
+    }
+
+    private void setTimeout(long timeoutMillis) {
+        deadlineMillis = environment.getMonotonicMillis() + timeoutMillis;
+    }
+}

@@ -1,0 +1,100 @@
+package org.signonce.gateway.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import javax.net.ssl.SSLException;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.gateway.GatewayNode;
+import org.signonce.gateway.settlement.SettlementService;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Node;
+import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.tls.TlsIdentity;
+
+/** A gateway that also serves the HTTP API, which {@code docs/openapi.yaml} specifies. */
+public final class HttpGatewayNode implements Node {
+    /** Covers a ledger partition's brief overload, so that a long report is not aborted by it. */
+    private static final Duration LEDGER_RETRY_TIMEOUT = Duration.ofSeconds(2);
+
+    private final ProductionEnvironment environment;
+    private final GatewayNode gateway;
+    private final NetworkDirectory directory;
+    private final TokenAuthority tokens;
+    private final TlsIdentity identity;
+    private final InetSocketAddress address;
+    private boolean isListening;
+
+    public HttpGatewayNode(
+            ProductionEnvironment environment,
+            GatewayNode gateway,
+            NetworkDirectory directory,
+            TokenAuthority tokens,
+            TlsIdentity identity,
+            InetSocketAddress address) {
+        this.environment = environment;
+        this.gateway = gateway;
+        this.directory = directory;
+        this.tokens = tokens;
+        this.identity = identity;
+        this.address = address;
+    }
+
+    @Override
+    public void start() {
+        gateway.start();
+        try {
+            var _ = new HttpServer(environment, tokens, createRouter())
+                    .bind(address, identity)
+                    .addListener(binding -> {
+                        isListening = binding.isSuccess();
+                        if (!isListening) {
+                            environment.halt("cannot listen for HTTP on " + address, binding.cause());
+                        }
+                    });
+        } catch (SSLException exception) {
+            throw new ConfigException("cannot use the TLS identity for HTTP: " + exception.getMessage(), exception);
+        }
+    }
+
+    @Override
+    public boolean isReady() {
+        return isListening && gateway.isReady();
+    }
+
+    @Override
+    public Map<String, Object> getStatus() {
+        return gateway.getStatus();
+    }
+
+    @Override
+    public void stop(Runnable onStopped) {
+        gateway.stop(onStopped);
+    }
+
+    private Router createRouter() {
+        NetworkId networkId = directory.parameters().networkId();
+        SettlementService settlements = gateway.getSettlementService();
+        var submissions = new SubmissionHandlers(environment, networkId, gateway.getPaymentService(), settlements);
+        var payments = new SettlementHandlers(networkId, settlements);
+        var accounts = new AccountHandlers(
+                directory.parameters(), new LedgerClient(environment, directory, LEDGER_RETRY_TIMEOUT), settlements);
+        return new Router()
+                .addRoute(HttpMethod.POST, "/v1/payments", submissions::preparePayment)
+                .addRoute(HttpMethod.POST, "/v1/payment-batches", submissions::prepareBatch)
+                .addRoute(HttpMethod.GET, "/v1/payments", accounts::prepareList)
+                .addRoute(HttpMethod.GET, "/v1/payments/{id}", payments::prepareLookup)
+                .addRoute(HttpMethod.POST, "/v1/payments/{id}/refunds", payments::prepareRefund)
+                .addRoute(HttpMethod.POST, "/v1/reversals", payments::prepareReversal)
+                .addRoute(HttpMethod.GET, "/v1/settlement", accounts::prepareStatus)
+                .addRoute(HttpMethod.GET, "/v1/settlement/report", accounts::prepareReport)
+                .addRoute(
+                        HttpMethod.GET,
+                        "/v1/evidence",
+                        new EvidenceStream(environment, directory)::prepareSubscription);
+    }
+}

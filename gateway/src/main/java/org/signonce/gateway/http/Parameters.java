@@ -1,0 +1,101 @@
+package org.signonce.gateway.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.runtime.config.Json;
+
+/** The fields of a JSON object or a query string. An unknown or invalid one causes an {@link ApiException}. */
+final class Parameters {
+    private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,18}");
+
+    private final JsonNode fields;
+
+    /** @param names the permitted fields */
+    Parameters(JsonNode fields, List<String> names) {
+        if (!fields.isObject()) {
+            throw new ApiException(ApiError.ofMalformedRequest("expected a JSON object"));
+        }
+        for (Map.Entry<String, JsonNode> field : fields.properties()) {
+            if (!names.contains(field.getKey())) {
+                throw ApiException.ofInvalidParameter(field.getKey(), "is unknown; the known parameters are " + names);
+            }
+        }
+        this.fields = fields;
+    }
+
+    static Parameters parseBody(byte[] body, List<String> names) {
+        try {
+            return new Parameters(Json.getMapper().readTree(body), names);
+        } catch (IOException exception) {
+            String reason = exception instanceof JsonProcessingException invalid
+                    ? invalid.getOriginalMessage()
+                    : exception.getMessage();
+            throw new ApiException(ApiError.ofMalformedRequest("the body is not valid JSON: " + reason));
+        }
+    }
+
+    /** Treats decimal values as integers and all others as strings. */
+    static Parameters parseQuery(QueryStringDecoder uri, List<String> names) {
+        Map<String, List<String>> query;
+        try {
+            query = uri.parameters();
+        } catch (IllegalArgumentException _) {
+            throw new ApiException(ApiError.ofMalformedRequest("the query string has an invalid percent-encoding"));
+        }
+        var fields = Json.getMapper().createObjectNode();
+        query.forEach((name, values) -> {
+            if (values.size() > 1) {
+                throw ApiException.ofInvalidParameter(name, "must be given at most once");
+            } else if (DECIMAL.matcher(values.getFirst()).matches()) {
+                fields.put(name, Long.parseLong(values.getFirst()));
+            } else {
+                fields.put(name, values.getFirst());
+            }
+        });
+        return new Parameters(fields, names);
+    }
+
+    boolean hasField(String name) {
+        return fields.hasNonNull(name);
+    }
+
+    long getInteger(String name, long min, long max) {
+        JsonNode value = fields.path(name);
+        if (!value.isIntegralNumber() || !value.canConvertToLong() || value.asLong() < min || value.asLong() > max) {
+            throw ApiException.ofInvalidParameter(name, "must be an integer from %d to %d".formatted(min, max));
+        }
+        return value.asLong();
+    }
+
+    long getInteger(String name, long min, long max, long defaultValue) {
+        return hasField(name) ? getInteger(name, min, max) : defaultValue;
+    }
+
+    /** Applies {@code parser}, which rejects a value with an IllegalArgumentException or a DecodeException. */
+    <T> T parseString(String name, Function<String, T> parser) {
+        JsonNode value = fields.path(name);
+        if (!value.isTextual()) {
+            throw ApiException.ofInvalidParameter(name, "must be a string");
+        }
+        try {
+            return parser.apply(value.textValue());
+        } catch (IllegalArgumentException | DecodeException exception) {
+            throw ApiException.ofInvalidParameter(name, "is invalid: " + exception.getMessage());
+        }
+    }
+
+    JsonNode getArray(String name, int maxSize) {
+        JsonNode value = fields.path(name);
+        if (!value.isArray() || value.isEmpty() || value.size() > maxSize) {
+            throw ApiException.ofInvalidParameter(name, "must be an array of 1 to %d objects".formatted(maxSize));
+        }
+        return value;
+    }
+}

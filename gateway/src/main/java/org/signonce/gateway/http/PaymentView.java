@@ -1,0 +1,64 @@
+package org.signonce.gateway.http;
+
+import java.util.Base64;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+
+/**
+ * The JSON form of a payment. Its {@code id} is the encoded spend, so any gateway can act on it without an index.
+ *
+ * @param refundedAmount absent from the answers to a submission and a reversal
+ */
+record PaymentView(
+        String id,
+        Hash spendId,
+        String paymentId,
+        long amount,
+        String status,
+        @Nullable Long refundedAmount) {
+    private static final String ID_PREFIX = "pay_";
+    private static final Codec<Spend> SPEND_CODEC = Codec.of(Spend::readFrom);
+
+    static PaymentView ofAccepted(Spend spend) {
+        return create(spend, "accepted", null);
+    }
+
+    static PaymentView ofReversal(Spend spend, SettlementOutcome outcome) {
+        return create(spend, formatState(outcome), null);
+    }
+
+    static PaymentView ofStatus(Spend spend, SettlementOutcome outcome) {
+        return create(spend, formatState(outcome), outcome.refundedAmount());
+    }
+
+    static String formatId(Spend spend) {
+        return ID_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(spend.encode());
+    }
+
+    /** Returns the spend that {@code id} encodes, or throws {@link ApiException}. */
+    static Spend parseId(NetworkId networkId, String id) {
+        try {
+            if (id.startsWith(ID_PREFIX)) {
+                return SPEND_CODEC.decode(networkId, Base64.getUrlDecoder().decode(id.substring(ID_PREFIX.length())));
+            }
+        } catch (IllegalArgumentException | DecodeException exception) {
+            throw ApiException.ofInvalidParameter("id", "is invalid: " + exception.getMessage());
+        }
+        throw ApiException.ofInvalidParameter("id", "must start with " + ID_PREFIX);
+    }
+
+    private static String formatState(SettlementOutcome outcome) {
+        return outcome.state().name().toLowerCase(Locale.ROOT);
+    }
+
+    private static PaymentView create(Spend spend, String status, @Nullable Long refundedAmount) {
+        return new PaymentView(
+                formatId(spend), spend.id(), spend.paymentId().toString(), spend.amount(), status, refundedAmount);
+    }
+}

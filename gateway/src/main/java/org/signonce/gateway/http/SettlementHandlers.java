@@ -1,0 +1,87 @@
+package org.signonce.gateway.http;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.signonce.gateway.settlement.SettlementService;
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.RefundRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+
+/** Looks up, reverses and refunds single payments. */
+final class SettlementHandlers {
+    private static final Domain REFUND_ID_DOMAIN = new Domain("gateway/refund-id");
+    private static final int MAX_REFUND_ID_LENGTH = 255;
+
+    private final NetworkId networkId;
+    private final SettlementService settlements;
+
+    private record RefundView(String refundId, Hash spendId, long amount) {}
+
+    SettlementHandlers(NetworkId networkId, SettlementService settlements) {
+        this.networkId = networkId;
+        this.settlements = settlements;
+    }
+
+    Consumer<Exchange> prepareLookup(ApiRequest request) {
+        Spend spend = PaymentView.parseId(networkId, request.pathId());
+        var query = new StatusRequest(request.credential(), spend);
+        return exchange -> settlements.getPaymentStatuses(
+                List.of(query),
+                outcomes ->
+                        sendOutcome(exchange, outcomes.getFirst(), outcome -> PaymentView.ofStatus(spend, outcome)));
+    }
+
+    /** Takes the wallet's bytes instead of an ID, because a terminal must also reverse a payment that got no response. */
+    Consumer<Exchange> prepareReversal(ApiRequest request) {
+        Payment payment = SubmissionHandlers.parsePayment(networkId, request.parseBody(List.of("payment")));
+        var reversal = new ReversalRequest(request.credential(), payment);
+        return exchange -> settlements.reversePayments(
+                List.of(reversal),
+                outcomes -> sendOutcome(
+                        exchange, outcomes.getFirst(), outcome -> PaymentView.ofReversal(payment.spend(), outcome)));
+    }
+
+    Consumer<Exchange> prepareRefund(ApiRequest request) {
+        request.requireMerchant();
+        Spend spend = PaymentView.parseId(networkId, request.pathId());
+        Parameters fields = request.parseBody(List.of("refund_id", "amount"));
+        String refundId = fields.parseString("refund_id", text -> {
+            Arguments.requireInRange("its length", text.length(), 1, MAX_REFUND_ID_LENGTH);
+            return text;
+        });
+        long nonce = networkId
+                .hash(REFUND_ID_DOMAIN, refundId.getBytes(StandardCharsets.UTF_8))
+                .word0();
+        var refund =
+                new RefundRequest(request.credential(), spend, nonce, fields.getInteger("amount", 1, Long.MAX_VALUE));
+        return exchange -> settlements.refundPayments(
+                List.of(refund),
+                outcomes -> sendOutcome(
+                        exchange, outcomes.getFirst(), _ -> new RefundView(refundId, spend.id(), refund.amount())));
+    }
+
+    /** A payment of another merchant or terminal gets the same answer as one that does not exist. */
+    private static void sendOutcome(
+            Exchange exchange, SettlementOutcome outcome, Function<SettlementOutcome, Object> view) {
+        RefusalCode refusal = outcome.refusal();
+        if (refusal == RefusalCode.WRONG_PAYEE
+                || refusal == RefusalCode.WRONG_PAYMENT_ID
+                || outcome.state() == SettlementOutcome.State.UNKNOWN) {
+            exchange.sendError(ApiError.PAYMENT_NOT_FOUND);
+        } else if (refusal != null) {
+            exchange.sendError(ApiError.ofRefusal(refusal));
+        } else {
+            exchange.sendJson(view.apply(outcome));
+        }
+    }
+}

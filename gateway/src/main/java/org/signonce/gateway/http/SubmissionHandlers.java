@@ -1,0 +1,168 @@
+package org.signonce.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.settlement.SettlementService;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+
+/** Submits payments, singly or in batches. */
+final class SubmissionHandlers {
+    private static final int MAX_BATCH_SIZE = 256;
+    private static final int DEFAULT_TIMEOUT_MILLIS = 5_000;
+    private static final int MAX_TIMEOUT_MILLIS = 10_000;
+    private static final List<String> FIELDS =
+            List.of("payment", "payment_id", "amount", "timeout_millis", "extra_votes");
+
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final PaymentService payments;
+    private final SettlementService settlements;
+
+    /** Has exactly one of its two fields. */
+    private record Result(
+            @Nullable PaymentView payment, @Nullable ApiError error) {
+        Object toBatchItem() {
+            return error != null ? error.toJson() : Map.of("payment", Objects.requireNonNull(payment));
+        }
+    }
+
+    SubmissionHandlers(
+            Environment environment, NetworkId networkId, PaymentService payments, SettlementService settlements) {
+        this.environment = environment;
+        this.networkId = networkId;
+        this.payments = payments;
+        this.settlements = settlements;
+    }
+
+    static Payment parsePayment(NetworkId networkId, Parameters fields) {
+        return fields.parseString(
+                "payment", hex -> Payment.CODEC.decode(networkId, HexFormat.of().parseHex(hex)));
+    }
+
+    Consumer<Exchange> preparePayment(ApiRequest request) {
+        PaymentRequest payment = parseSubmission(request.credential(), request.parseBody(FIELDS));
+        return exchange -> submitPayment(exchange, payment, result -> {
+            if (result.error() != null) {
+                exchange.sendError(result.error());
+            } else {
+                exchange.sendJson(Objects.requireNonNull(result.payment()));
+            }
+        });
+    }
+
+    /** An invalid item fails alone, because its bytes come from a wallet that the merchant does not control. */
+    Consumer<Exchange> prepareBatch(ApiRequest request) {
+        JsonNode items = request.parseBody(List.of("payments")).getArray("payments", MAX_BATCH_SIZE);
+        Object[] results = new Object[items.size()];
+        Map<Integer, PaymentRequest> undecided = new LinkedHashMap<>();
+        for (int index = 0; index < results.length; index++) {
+            try {
+                undecided.put(index, parseSubmission(request.credential(), new Parameters(items.get(index), FIELDS)));
+            } catch (ApiException exception) {
+                results[index] = exception.getError().toJson();
+            }
+        }
+        return exchange -> {
+            Runnable respondIfDecided = () -> {
+                if (undecided.isEmpty()) {
+                    exchange.sendJson(Map.of("results", results));
+                }
+            };
+            respondIfDecided.run();
+            new LinkedHashMap<>(undecided)
+                    .forEach((index, payment) -> submitPayment(exchange, payment, result -> {
+                        results[index] = result.toBatchItem();
+                        undecided.remove(index);
+                        respondIfDecided.run();
+                    }));
+        };
+    }
+
+    private PaymentRequest parseSubmission(GatewayCredential credential, Parameters fields) {
+        Payment payment = parsePayment(networkId, fields);
+        PaymentId expectedId = fields.parseString("payment_id", PaymentId::parse);
+        var request = new PaymentRequest(
+                credential,
+                payment,
+                fields.getInteger("amount", 1, Long.MAX_VALUE),
+                (int) fields.getInteger("timeout_millis", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS),
+                (int) fields.getInteger("extra_votes", 0, Committee.MAX_SIZE, 0),
+                /* includeCertificate= */ false);
+        if (!payment.spend().paymentId().equals(expectedId)) {
+            throw new ApiException(ApiError.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
+        }
+        return request;
+    }
+
+    private void submitPayment(Exchange exchange, PaymentRequest request, Consumer<Result> callback) {
+        long deadlineMillis = environment.getMonotonicMillis() + request.timeoutMillis();
+        payments.submitPayment(exchange.getConnectionId(), request, outcome -> {
+            boolean isListening = exchange.isOpen();
+            RefusalCode refusal = outcome.refusal();
+            if (refusal == RefusalCode.CONFLICT || refusal == RefusalCode.LOCK_EXPIRED) {
+                findEarlierOutcome(request, refusal, deadlineMillis, callback);
+            } else {
+                callback.accept(translateOutcome(request.payment().spend(), outcome));
+            }
+            return isListening;
+        });
+    }
+
+    private static Result translateOutcome(Spend spend, PaymentOutcome outcome) {
+        return switch (outcome.status()) {
+            case ACCEPTED -> new Result(PaymentView.ofAccepted(spend), null);
+            case REFUSED -> new Result(null, ApiError.ofRefusal(Objects.requireNonNull(outcome.refusal())));
+            case TIMED_OUT -> new Result(null, ApiError.TIMED_OUT);
+            case PENDING, IN_PROGRESS -> new Result(null, ApiError.PENDING);
+        };
+    }
+
+    /**
+     * Guarantors forget the identity of old spends and locks expire, so a late retry of a settled payment is refused.
+     * The ledger tells that case from a real refusal, which stands if the ledger does not answer by the deadline.
+     */
+    private void findEarlierOutcome(
+            PaymentRequest request, RefusalCode refusal, long deadlineMillis, Consumer<Result> callback) {
+        Spend spend = request.payment().spend();
+        Result refused = new Result(null, ApiError.ofRefusal(refusal));
+        CompletableFuture<Result> firstResult = new CompletableFuture<>();
+        Consumer<Result> finish = result -> {
+            if (firstResult.complete(result)) {
+                callback.accept(result);
+            }
+        };
+        Cancellable timer = environment.schedule(
+                Duration.ofMillis(Math.max(0, deadlineMillis - environment.getMonotonicMillis())),
+                () -> finish.accept(refused));
+        var query = new StatusRequest(Objects.requireNonNull(request.credential()), spend);
+        settlements.getPaymentStatuses(List.of(query), outcomes -> {
+            timer.cancel();
+            finish.accept(
+                    switch (outcomes.getFirst().state()) {
+                        case RECEIVED, CONFIRMED -> new Result(PaymentView.ofAccepted(spend), null);
+                        case VOIDED, REFUND_DUE -> new Result(null, ApiError.ofRefusal(RefusalCode.REVERSED));
+                        default -> refused;
+                    });
+        });
+    }
+}
