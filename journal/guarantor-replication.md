@@ -64,3 +64,16 @@ operators hide it. Three remedies were considered and not built:
 - The first scenario was weak. With the incarnation removed it needed 1,126 seeds to find a double signature, because most
   restored disks lacked the current install record and were rejected for that. The scenario now prefers recent backups,
   and cuts all power at the instant of a vote. The three mutations (fsync, seal, incarnation) are each found within 32 seeds.
+
+## The long run
+
+`simulator/run guarantor 0 100000 6` at commit 02737c1 took 23 minutes: 886 million events, 7.3 million votes, 13.4 million
+conflict refusals, 1.9 million activations (171,000 of them splits and 93,000 merges) and 1.27 million faults, among them
+58,000 old disks, 58,000 empty disks and 104,000 power losses on all nodes. No seed had a double signature or missed the
+liveness check. 99,999 seeds passed.
+
+Seed 64798 failed because a node refused to start on a log segment with a damaged header. A trace of its directory
+operations shows a defect of the simulated disk queue: the power failed in the middle of one task, and the queue then ran
+part of the *next* task, as it does for a task that a kill interrupts. That task reused a segment whose rename was not yet
+durable. The production queue starts no task after one has failed. With the pending tasks dropped at the crash, seeds 64500
+to 65099 pass; the other seeds were not run again.
