@@ -21,7 +21,7 @@ public final class PaymentDispatcher {
     private static final Duration TICK = Duration.ofMillis(5);
     private static final int MAX_ATTEMPTS = 3;
 
-    /** Each payment earns a tenth of a hedge, so hedging adds at most 10% to a sustained overload. */
+    /** Only a payment that is accepted within the hedge delay earns hedges, so hedging stops in an overload. */
     private static final double HEDGES_PER_PAYMENT = 0.1;
 
     private static final double MAX_HEDGE_BUDGET = 5_000;
@@ -82,7 +82,7 @@ public final class PaymentDispatcher {
      */
     public Dispatch dispatch(PaymentRequest request, long deadlineMillis, Consumer<PaymentOutcome> callback) {
         Dispatch dispatch = new Dispatch(request, deadlineMillis, callback);
-        hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGES_PER_PAYMENT);
+
         active.add(dispatch);
         queueAttempt(dispatch);
         scheduleTick();
@@ -139,6 +139,9 @@ public final class PaymentDispatcher {
         }
         if (dispatch.finished) {
             return;
+        }
+        if (outcome.isAccepted() && environment.getMonotonicMillis() < dispatch.hedgeTimeMillis) {
+            hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGES_PER_PAYMENT);
         }
         if (environment.getMonotonicMillis() > dispatch.deadlineMillis) {
             dispatch.finishAtDeadline();

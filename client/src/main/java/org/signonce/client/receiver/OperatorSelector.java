@@ -17,6 +17,14 @@ final class OperatorSelector {
     /** Bounds the memory that the unanswered requests to a silent operator retain. */
     private static final int MAX_OUTSTANDING_PAYMENTS = 16_384;
 
+    /**
+     * An operator outside the last quorum must be this much better to replace one in it. An idle operator always looks
+     * faster, and a change costs it the lock proofs and compiled code that the busy one has.
+     */
+    private static final double NEWCOMER_FACTOR = 2;
+
+    private static final double NEWCOMER_PENALTY_MILLIS = 5;
+
     private static final double LATENCY_GAIN = 0.125;
     private static final double FAILURE_GAIN = 0.25;
     /**
@@ -38,6 +46,7 @@ final class OperatorSelector {
         private double failureRatio;
         private long nextProbeMillis = Long.MIN_VALUE;
         private int outstandingPaymentCount;
+        private boolean isInLastQuorum;
 
         void recordAnswer(double sampleMillis) {
             recordLatency(sampleMillis);
@@ -67,7 +76,8 @@ final class OperatorSelector {
         }
 
         private double getCostMillis() {
-            return latencyMillis + failureRatio * FAILURE_PENALTY_MILLIS;
+            double costMillis = latencyMillis + failureRatio * FAILURE_PENALTY_MILLIS;
+            return isInLastQuorum ? costMillis : costMillis * NEWCOMER_FACTOR + NEWCOMER_PENALTY_MILLIS;
         }
     }
 
@@ -96,6 +106,7 @@ final class OperatorSelector {
         Statistics statistics = getStatistics(operator);
         long nowMillis = environment.getMonotonicMillis();
         boolean isSelected = isInFirstQuorum || options.askAllGuarantors() || nowMillis >= statistics.nextProbeMillis;
+        statistics.isInLastQuorum = isInFirstQuorum;
         if (isSelected) {
             statistics.nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
         }

@@ -14,7 +14,7 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 public record ReceiverOptions(
         boolean askAllGuarantors, int minHedgeDelayMillis, int maxHedgeDelayMillis, List<Endpoint> trustedGateways) {
-    public static final ReceiverOptions DEFAULTS = new ReceiverOptions(false, 15, 80, List.of());
+    public static final ReceiverOptions DEFAULTS = new ReceiverOptions(false, 20, 150, List.of());
 
     public ReceiverOptions {
         Arguments.requirePositive("minHedgeDelayMillis", minHedgeDelayMillis);

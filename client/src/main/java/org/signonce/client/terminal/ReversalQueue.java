@@ -22,7 +22,8 @@ import org.signonce.runtime.rpc.Endpoint;
  * reversal succeeds, so a backlog cannot keep a recovering gateway or ledger down.
  */
 final class ReversalQueue {
-    private static final int MAX_IN_FLIGHT = 1024;
+    private static final int MIN_WINDOW = 4;
+    private static final int MAX_WINDOW = 1024;
 
     /** Later reversals wait without their lock proofs, which are most of their memory, and fetch them when sent. */
     private static final int MAX_QUEUED_WITH_PROOFS = 50_000;
@@ -48,6 +49,9 @@ final class ReversalQueue {
     /** Counted as in flight, and sent with the next round. */
     private final List<Reversal> ready = new ArrayList<>();
 
+    /** Grows with each receipt and shrinks with each refusal for overload, which costs the gateway a decode. */
+    private int window = MAX_WINDOW;
+
     private int inFlightCount;
     private boolean roundScheduled;
 
@@ -71,7 +75,7 @@ final class ReversalQueue {
     }
 
     private void scheduleRound() {
-        if (!roundScheduled && (!ready.isEmpty() || (!queue.isEmpty() && inFlightCount < MAX_IN_FLIGHT))) {
+        if (!roundScheduled && (!ready.isEmpty() || (!queue.isEmpty() && inFlightCount < window))) {
             roundScheduled = true;
             environment.schedule(backoff.nextDelay(), this::sendRound);
         }
@@ -79,7 +83,7 @@ final class ReversalQueue {
 
     private void sendRound() {
         roundScheduled = false;
-        for (; inFlightCount < MAX_IN_FLIGHT && !queue.isEmpty(); inFlightCount++) {
+        for (; inFlightCount < window && !queue.isEmpty(); inFlightCount++) {
             prepareReversal(queue.removeFirst());
         }
         Map<Endpoint, List<Reversal>> batches = new LinkedHashMap<>();
@@ -115,8 +119,10 @@ final class ReversalQueue {
         if (outcome.isReversed()
                 || (refusal != null && !refusal.isRetryable() && refusal != RefusalCode.UNAUTHENTICATED)) {
             backoff.reset();
+            window = Math.min(MAX_WINDOW, window + 1);
             onFinished.accept(reversal, outcome);
         } else {
+            window = Math.max(MIN_WINDOW, window - (refusal == RefusalCode.OVERLOADED ? 2 : 0));
             queue.addLast(new Reversal(reversal.intentId(), reversal.request(), reversal.attemptIndex() + 1));
         }
         scheduleRound();

@@ -1,7 +1,9 @@
 package org.signonce.client.terminal;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
@@ -42,6 +44,7 @@ public final class TerminalHost {
     private final PaymentDispatcher dispatcher;
     private final IntentLog intents;
     private final ReversalQueue reversals;
+    private final Map<Endpoint, OverloadThrottle> throttlesByGateway = new HashMap<>();
     private int undecidedTapCount;
     private int pendingReversalCount;
 
@@ -90,7 +93,8 @@ public final class TerminalHost {
         tap.consumed = true;
         if (mismatch != null
                 || undecidedTapCount >= MAX_UNDECIDED_TAPS
-                || pendingReversalCount >= config.maxPendingReversals()) {
+                || pendingReversalCount >= config.maxPendingReversals()
+                || !getThrottle(payment).tryAdmit()) {
             RefusalCode refusal = mismatch != null ? mismatch : RefusalCode.OVERLOADED;
             environment.execute(() -> callback.accept(new TapResult(TapResult.Status.REFUSED, refusal, false)));
             return;
@@ -171,6 +175,7 @@ public final class TerminalHost {
     private void decideTap(Tap tap, Tap.Attempt attempt, PaymentOutcome outcome) {
         tap.attempt = null;
         undecidedTapCount--;
+        getThrottle(attempt.payment).recordOutcome(outcome);
         if (outcome.isAccepted()) {
             intents.closeIntent(attempt.intentId, () -> attempt.callback.accept(TapResult.ACCEPTED));
         } else if (outcome.refusal() != null) {
@@ -178,6 +183,11 @@ public final class TerminalHost {
         } else {
             failTap(tap, attempt, TapResult.TIMED_OUT);
         }
+    }
+
+    private OverloadThrottle getThrottle(Payment payment) {
+        return throttlesByGateway.computeIfAbsent(
+                router.selectGateway(payment.spend().partitionKey(), 0), _ -> new OverloadThrottle(environment));
     }
 
     /** Needs no log write: an intent that is open at a restart is reversed. */

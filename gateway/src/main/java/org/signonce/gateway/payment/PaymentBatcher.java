@@ -15,8 +15,8 @@ import org.signonce.runtime.Environment;
  * short. See journal/gateway-batching.md.
  */
 final class PaymentBatcher {
-    private static final int MAX_RUNNING_BATCHES = 4;
-    private static final long MAX_INTERVAL_NANOS = 20_000_000;
+    private static final int MAX_RUNNING_BATCHES = 3;
+    private static final long MAX_INTERVAL_NANOS = 25_000_000;
 
     private final Environment environment;
     private final int maxBatchSize;
