@@ -34,7 +34,12 @@ final class SimulatedIoQueue implements IoQueue {
             }
             try {
                 action.run();
+            } catch (SimulatedCrash crash) {
+                // The queue is serial, so no later task can have started when this one is cut short.
+                pendingActions.clear();
+                throw crash;
             } catch (IOException exception) {
+                pendingActions.clear();
                 environment.halt("disk operation failed", exception);
             }
         });
