@@ -1,0 +1,231 @@
+import {
+  bool,
+  type Codec,
+  count,
+  empty,
+  encode,
+  type Hex,
+  list,
+  optional,
+  requireValid,
+  struct,
+  u64,
+  union,
+  varint,
+} from "./codec.js";
+import { hashCodec, keyCodec } from "./crypto.js";
+import type { Network } from "./network.js";
+import {
+  amountCodec,
+  type Payment,
+  paymentCodec,
+  provenLockCodec,
+  type Spend,
+  signedSpendCodec,
+  spendCodec,
+} from "./objects.js";
+import { isRetryable, type RefusalCode, refusalCodeCodec } from "./refusals.js";
+import { type Deadline, retryUntil } from "./retry.js";
+import { CallError, type Endpoint, getOnlyElement, type Method, type Transport } from "./transport.js";
+import { type Certificate, certificateCodec } from "./votes.js";
+
+const MAX_REQUEST_TIMEOUT_MILLIS = 60_000;
+const ATTEMPT_TIMEOUT_MILLIS = 5_000;
+
+export type Credential = { merchant: Hex; terminalId: bigint | undefined; token: Hex };
+export type Refused = { kind: "refused"; code: RefusalCode };
+export type PaymentOutcome =
+  { kind: "accepted"; certificate: Certificate | undefined } | Refused | { kind: "timed_out" } | { kind: "pending" };
+type Settled<Kind> = Kind extends string ? { kind: Kind; refundedAmount: bigint } : never;
+export type SettlementOutcome =
+  Refused | Settled<"unknown" | "received" | "confirmed" | "claimed" | "voided" | "refund_due" | "refunded">;
+export type PaymentRequest = {
+  credential: Credential | undefined;
+  payment: Payment;
+  expectedAmount: bigint;
+  extraVotes: number;
+  includeCertificate: boolean;
+};
+export type Refund = { spend: Spend; refundId: bigint; amount: bigint };
+
+const credentialCodec = struct<Credential>({ merchant: keyCodec, terminalId: optional(varint), token: hashCodec });
+const refusedCodec = struct({ code: refusalCodeCodec });
+const settledCodec = struct({ refundedAmount: varint });
+
+export const paymentOutcomeCodec = union<PaymentOutcome | { kind: "in_progress" }>({
+  accepted: [0, struct({ certificate: optional(certificateCodec) })],
+  refused: [1, refusedCodec],
+  timed_out: [2, struct({})],
+  pending: [3, struct({})],
+  in_progress: [4, struct({})],
+});
+
+const settlementOutcomeCodec = union<SettlementOutcome>({
+  refused: [0, refusedCodec],
+  unknown: [1, settledCodec],
+  received: [2, settledCodec],
+  confirmed: [3, settledCodec],
+  claimed: [4, settledCodec],
+  voided: [5, settledCodec],
+  refund_due: [6, settledCodec],
+  refunded: [7, settledCodec],
+});
+
+function defineSettlementMethod<Q>(id: number, request: Codec<Q>): Method<readonly Q[], readonly SettlementOutcome[]> {
+  return { id, request: list(request, 1024), response: list(settlementOutcomeCodec) };
+}
+
+const SUBMIT_PAYMENTS = {
+  id: 400,
+  request: list(
+    struct({
+      credential: optional(credentialCodec),
+      payment: paymentCodec,
+      expectedAmount: varint,
+      timeoutMillis: count,
+      extraVotes: count,
+      includeCertificate: bool,
+    }),
+  ),
+  response: list(paymentOutcomeCodec),
+};
+const REVERSE_PAYMENTS = defineSettlementMethod(
+  401,
+  struct({ credential: credentialCodec, signedSpend: signedSpendCodec, locks: list(provenLockCodec) }),
+);
+const REFUND_PAYMENTS = defineSettlementMethod(
+  402,
+  struct({ credential: credentialCodec, spend: spendCodec, refundId: u64, amount: amountCodec }),
+);
+const GET_PAYMENT_STATUS = defineSettlementMethod(403, struct({ credential: credentialCodec, spend: spendCodec }));
+const GET_TIME_BOUND = { id: 404, request: empty, response: varint };
+
+/** Parses an API key. The error does not repeat the key, which is a secret. */
+export function parseCredential(apiKey: string): Credential {
+  const [, merchant, terminal, token] = /^so1_([0-9a-f]{64})_(merchant|\d+)_([0-9a-f]{64})$/.exec(apiKey.trim()) ?? [];
+  requireValid(
+    merchant !== undefined && terminal !== undefined && token !== undefined,
+    "apiKey is not so1_MERCHANT_TERMINAL_TOKEN",
+  );
+  const credential = { merchant, terminalId: terminal === "merchant" ? undefined : BigInt(terminal), token };
+  encode(credentialCodec, credential);
+  return credential;
+}
+
+export type GatewayOptions = {
+  /** The organization whose gateways to use. Default: that of the first gateway group. */
+  acquirer?: string;
+  /** The silence after which a payment also goes to a second gateway. Default: 100. */
+  hedgeDelayMillis?: number;
+};
+
+export class GatewayClient {
+  readonly #endpoints: Endpoint[];
+
+  constructor(
+    readonly network: Network,
+    readonly transport: Transport,
+    readonly options: GatewayOptions,
+  ) {
+    this.#endpoints = network.getGatewayGroups(options.acquirer).flat();
+  }
+
+  /** Opens the connections, and returns the number of gateways that have a bound on ledger time. */
+  async connect(): Promise<number> {
+    const results = await Promise.allSettled(
+      this.#endpoints.map((endpoint) =>
+        this.transport.call(endpoint, GET_TIME_BOUND, undefined, ATTEMPT_TIMEOUT_MILLIS),
+      ),
+    );
+    return results.filter(({ status }) => status === "fulfilled").length;
+  }
+
+  /**
+   * Asks the preferred gateway, a second one after the hedge delay, and the next one after each retryable failure.
+   * Returns `accepted` only before `deadline`. No other outcome rules out that another gateway has accepted.
+   */
+  submitPayment(request: PaymentRequest, deadline: Deadline): Promise<PaymentOutcome> {
+    const gateways = this.#getGateways(request.payment.signedSpend.spend);
+    const timers: NodeJS.Timeout[] = [];
+    let activeCount = 0;
+    return new Promise<PaymentOutcome>((resolve, reject) => {
+      const handleOutcome = (outcome: PaymentOutcome) => {
+        activeCount--;
+        const isFinal = outcome.kind === "accepted" || (outcome.kind === "refused" && !isRetryable(outcome.code));
+        if (deadline.remainingMillis === 0) return resolve({ kind: "timed_out" });
+        if (!isFinal) startAttempt();
+        if (isFinal || activeCount === 0) resolve(outcome);
+      };
+      const startAttempt = () => {
+        const gateway = gateways.shift();
+        if (gateway === undefined) return;
+        activeCount++;
+        this.#askGateway(gateway, request, deadline).then(handleOutcome, reject);
+      };
+      if (deadline.remainingMillis === 0) return resolve({ kind: "timed_out" });
+      timers.push(
+        setTimeout(() => resolve({ kind: "timed_out" }), deadline.remainingMillis),
+        setTimeout(startAttempt, this.options.hedgeDelayMillis ?? 100),
+      );
+      startAttempt();
+    }).finally(() => {
+      gateways.length = 0;
+      for (const timer of timers) clearTimeout(timer);
+    });
+  }
+
+  /** Makes one attempt. Successive values of `attemptIndex` select successive gateways. */
+  reversePayments(credential: Credential, payments: readonly Payment[], attemptIndex: number) {
+    const gateway = this.#endpoints[attemptIndex % this.#endpoints.length] as Endpoint;
+    const requests = payments.map((payment) => ({ credential, ...payment }));
+    return this.transport.call(gateway, REVERSE_PAYMENTS, requests, ATTEMPT_TIMEOUT_MILLIS);
+  }
+
+  refundPayment(credential: Credential, refund: Refund, deadline: Deadline): Promise<SettlementOutcome> {
+    return this.#callUntilFinal(REFUND_PAYMENTS, { credential, ...refund }, deadline);
+  }
+
+  getPaymentStatus(credential: Credential, spend: Spend, deadline: Deadline): Promise<SettlementOutcome> {
+    return this.#callUntilFinal(GET_PAYMENT_STATUS, { credential, spend }, deadline);
+  }
+
+  #getGateways(spend: Spend): Endpoint[] {
+    return this.network.getGateways(spend, this.options.acquirer);
+  }
+
+  async #askGateway(gateway: Endpoint, request: PaymentRequest, deadline: Deadline): Promise<PaymentOutcome> {
+    try {
+      while (deadline.remainingMillis > 0) {
+        const timeoutMillis = Math.min(Math.max(1, Math.ceil(deadline.remainingMillis)), MAX_REQUEST_TIMEOUT_MILLIS);
+        const outcomes = await this.transport.call(
+          gateway,
+          SUBMIT_PAYMENTS,
+          [{ ...request, timeoutMillis }],
+          timeoutMillis,
+        );
+        const outcome = getOnlyElement(outcomes);
+        if (outcome.kind !== "in_progress") return outcome;
+      }
+    } catch (error) {
+      if (!(error instanceof CallError)) throw error;
+      if (error.code !== "TIMEOUT") return { kind: "refused", code: "unavailable" };
+    }
+    return { kind: "timed_out" };
+  }
+
+  #callUntilFinal<Q extends { spend: Spend }>(
+    method: Method<readonly Q[], readonly SettlementOutcome[]>,
+    request: Q,
+    deadline: Deadline,
+  ): Promise<SettlementOutcome> {
+    const gateways = this.#getGateways(request.spend);
+    return retryUntil(`gateway method ${method.id}`, deadline, async (attemptIndex) => {
+      const gateway = gateways[attemptIndex % gateways.length] as Endpoint;
+      const timeoutMillis = Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS);
+      const outcome = getOnlyElement(await this.transport.call(gateway, method, [request], timeoutMillis));
+      if (outcome.kind === "refused" && isRetryable(outcome.code))
+        throw new CallError("UNAVAILABLE", `refused with ${outcome.code}`);
+      return outcome;
+    });
+  }
+}

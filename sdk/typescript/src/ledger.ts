@@ -1,0 +1,290 @@
+import { randomBytes } from "node:crypto";
+import {
+  bytes,
+  type Codec,
+  count,
+  empty,
+  encode,
+  enumeration,
+  type Hex,
+  list,
+  optional,
+  prefixed,
+  readRepeated,
+  requireValid,
+  string,
+  struct,
+  transform,
+  u8,
+  u64,
+  union,
+  varint,
+} from "./codec.js";
+import { computeHash, hashCodec, keyCodec, type SigningKey, signatureCodec, verifySignature } from "./crypto.js";
+import type { Network } from "./network.js";
+import {
+  amountCodec,
+  committeeCodec,
+  committeeIdCodec,
+  type LockTerms,
+  lockCodec,
+  lockProofCodec,
+  lockTermsCodec,
+  type Spend,
+  spendCodec,
+} from "./objects.js";
+import { Deadline, retryUntil } from "./retry.js";
+import { CallError, type Endpoint, getOnlyElement, type Method, TlsTransport, type Transport } from "./transport.js";
+import { evidenceCodec } from "./votes.js";
+
+const ATTEMPT_TIMEOUT_MILLIS = 10_000;
+const FIRST_REFUSAL_ID = 32;
+const EFFECTS = [
+  "applied",
+  "settled",
+  "settled_to_account",
+  "returned",
+  "claimed",
+  "claim_voided",
+  "voided",
+  "refund_due",
+] as const;
+const REFUSALS = [
+  "lock_reclaimed",
+  "invalid_signature",
+  "insufficient_votes",
+  "unknown_committee",
+  "unknown_lock",
+  "lock_mismatch",
+  "range_out_of_bounds",
+  "wrong_partition",
+  "unauthorized",
+  "insufficient_funds",
+  "invalid_terms",
+  "already_registered",
+  "unknown_operator",
+  "limit_exceeded",
+  "not_settled",
+  "irreversible",
+  "bond_frozen",
+  "invalid_evidence",
+] as const;
+
+export type LedgerOutcome = (typeof EFFECTS)[number] | (typeof REFUSALS)[number];
+export type Decision = { outcome: LedgerOutcome; height: bigint };
+export type Operation =
+  | { kind: "issue"; account: Hex; amount: bigint }
+  | { kind: "transfer"; payee: Hex; amount: bigint }
+  | { kind: "fund"; locks: readonly { terms: LockTerms; amount: bigint }[] }
+  | { kind: "reclaim"; committeeId: number; lockId: Hex }
+  | { kind: "registerReversalKey"; key: Hex };
+export type OperationBody = { signer: Hex; nonce: bigint; operation: Operation };
+export type SignedOperation = { body: OperationBody; signature: Hex };
+
+const OUTCOME_IDS = new Map<LedgerOutcome, number>([
+  ...EFFECTS.map((name, index) => [name, 1 + index] as const),
+  ...REFUSALS.map((name, index) => [name, FIRST_REFUSAL_ID + index] as const),
+]);
+
+const outcomeCodec = transform(
+  u8,
+  (id): LedgerOutcome => {
+    const name = EFFECTS[id - 1] ?? REFUSALS[id - FIRST_REFUSAL_ID];
+    requireValid(name !== undefined, `unknown ledger outcome ${id}`);
+    return name;
+  },
+  (name) => OUTCOME_IDS.get(name) as number,
+);
+
+const operationCodec = union<Operation>({
+  issue: [1, struct({ account: keyCodec, amount: amountCodec })],
+  transfer: [2, struct({ payee: keyCodec, amount: amountCodec })],
+  fund: [3, struct({ locks: list(struct({ terms: lockTermsCodec, amount: amountCodec }), 1024) })],
+  reclaim: [4, struct({ committeeId: committeeIdCodec, lockId: hashCodec })],
+  registerReversalKey: [9, struct({ key: keyCodec })],
+});
+const operationBodyCodec = prefixed(
+  1,
+  struct<OperationBody>({ signer: keyCodec, nonce: u64, operation: operationCodec }),
+);
+export const signedOperationCodec = struct<SignedOperation>({ body: operationBodyCodec, signature: signatureCodec });
+const decisionCodec = struct<Decision>({ outcome: outcomeCodec, height: varint });
+
+/** An `IntervalSet` reduced to the end of its highest interval. */
+const spentEndCodec: Codec<bigint> = {
+  write(end, chunks) {
+    for (const value of end === 0n ? [0n] : [1n, 0n, end]) varint.write(value, chunks);
+  },
+  read: (reader) =>
+    readRepeated(varint, 2 * count.read(reader), reader).reduce((sum, difference) => sum + difference, 0n),
+};
+
+const lockStatusCodec = struct({
+  lock: lockCodec,
+  proof: optional(lockProofCodec),
+  spentEnd: spentEndCodec,
+  state: enumeration(0, ["open", "reclaim_queued", "fully_spent", "reclaimed"]),
+  spentAmount: varint,
+});
+export type LockStatus = ReturnType<typeof lockStatusCodec.read>;
+
+const operatorRecordCodec = struct({
+  key: keyCodec,
+  organization: string,
+  caCertificate: string,
+  seedAddresses: list(string),
+});
+
+const METHODS = {
+  submitOperations: {
+    id: 301,
+    request: bytes,
+    response: struct({ submissionHash: hashCodec, decisions: list(decisionCodec), signature: signatureCodec }),
+  },
+  getTime: { id: 310, request: hashCodec, response: struct({ height: varint, signature: signatureCodec }) },
+  getAccount: {
+    id: 314,
+    request: keyCodec,
+    response: struct({ balance: varint, refundDebt: varint, reversalKey: optional(keyCodec) }),
+  },
+  getLock: { id: 315, request: hashCodec, response: lockStatusCodec },
+  getOwnerLocks: {
+    id: 316,
+    request: struct({ committeeId: committeeIdCodec, owner: keyCodec, firstLockId: optional(hashCodec) }),
+    response: struct({ locks: list(lockStatusCodec), nextLockId: optional(hashCodec) }),
+  },
+  getSpendStatuses: {
+    id: 318,
+    request: list(spendCodec),
+    response: list(
+      struct({
+        certificate: optional(decisionCodec),
+        reversal: optional(decisionCodec),
+        refundedAmount: varint,
+        confirmedHeight: varint,
+      }),
+    ),
+  },
+  getRegistry: {
+    id: 320,
+    request: empty,
+    response: struct({
+      committees: list(committeeCodec),
+      retiredIds: list(committeeIdCodec),
+      operators: list(operatorRecordCodec),
+      convictions: list(evidenceCodec),
+    }),
+  },
+};
+
+export function computeOperationId(networkId: Hex, body: OperationBody): Hex {
+  return computeHash(networkId, "ledger/operation", encode(operationBodyCodec, body));
+}
+
+/** Signs with a random nonce. To retry, submit the returned object again: the ledger runs it once. */
+export function signOperation(networkId: Hex, key: SigningKey, operation: Operation): SignedOperation {
+  const body = { signer: key.publicKey, nonce: randomBytes(8).readBigUInt64BE(), operation };
+  return { body, signature: key.sign(computeOperationId(networkId, body)) };
+}
+
+export type LedgerOptions = {
+  /** The time for which each call is retried. Default: 30,000. */
+  timeoutMillis?: number;
+  transport?: Transport;
+};
+
+/** Every method is idempotent, and is retried with the same bytes until its timeout. */
+export class Ledger {
+  readonly #network: Network;
+  readonly #transport: Transport;
+  readonly #timeoutMillis: number;
+
+  constructor(network: Network, options: LedgerOptions = {}) {
+    this.#network = network;
+    this.#transport = options.transport ?? new TlsTransport();
+    this.#timeoutMillis = options.timeoutMillis ?? 30_000;
+  }
+
+  /** Returns the decision of a verified receipt. */
+  async submitOperation(signedOperation: SignedOperation): Promise<Decision> {
+    const { networkId } = this.#network;
+    const submission = encode(list(signedOperationCodec), [signedOperation]);
+    const receipt = await this.#call(this.#routeOperation(signedOperation.body), METHODS.submitOperations, submission);
+    const submissionHash = computeHash(networkId, "ledger/submission", submission);
+    const decisions = encode(list(decisionCodec), receipt.decisions);
+    this.#requireSignature(computeHash(networkId, "ledger/receipt", submissionHash, decisions), receipt.signature);
+    return getOnlyElement(receipt.decisions);
+  }
+
+  async getTimeMillis(): Promise<bigint> {
+    const { networkId, genesisTimeMillis, batchIntervalMillis } = this.#network;
+    const nonce = randomBytes(32).toString("hex");
+    const { height, signature } = await this.#call(this.#network.getRegistryPartition(), METHODS.getTime, nonce);
+    this.#requireSignature(computeHash(networkId, "ledger/time", nonce, encode(varint, height)), signature);
+    return genesisTimeMillis + height * batchIntervalMillis;
+  }
+
+  getAccount(account: Hex) {
+    return this.#call(this.#network.getAccountPartition(account), METHODS.getAccount, account);
+  }
+
+  /** Returns `undefined` if the lock does not exist yet. */
+  async getLock(terms: LockTerms, lockId: Hex): Promise<LockStatus | undefined> {
+    try {
+      return await this.#call(this.#network.getOwnerPartition(terms), METHODS.getLock, lockId);
+    } catch (error) {
+      if (error instanceof CallError && error.code === "NOT_FOUND") return undefined;
+      throw error;
+    }
+  }
+
+  /** Returns the live locks. A lock may appear twice if another one closes between two pages. */
+  async getOwnerLocks(committeeId: number, owner: Hex): Promise<LockStatus[]> {
+    const partition = this.#network.getOwnerPartition({ committeeId, owner });
+    const locks: LockStatus[] = [];
+    let firstLockId: Hex | undefined;
+    do {
+      const page = await this.#call(partition, METHODS.getOwnerLocks, { committeeId, owner, firstLockId });
+      locks.push(...page.locks);
+      firstLockId = page.nextLockId;
+    } while (firstLockId !== undefined);
+    return locks;
+  }
+
+  async getSpendStatus(spend: Spend) {
+    return getOnlyElement(await this.#call(this.#network.getOwnerPartition(spend), METHODS.getSpendStatuses, [spend]));
+  }
+
+  /** Returns all committees, including those registered after genesis, and evidence against each convicted operator. */
+  getRegistry() {
+    return this.#call(this.#network.getRegistryPartition(), METHODS.getRegistry, undefined);
+  }
+
+  close(): void {
+    this.#transport.close();
+  }
+
+  #routeOperation({ signer, operation }: OperationBody): Endpoint {
+    switch (operation.kind) {
+      case "reclaim":
+        return this.#network.getOwnerPartition({ committeeId: operation.committeeId, owner: signer });
+      case "registerReversalKey":
+        return this.#network.getRegistryPartition();
+      default:
+        return this.#network.getAccountPartition(operation.kind === "issue" ? operation.account : signer);
+    }
+  }
+
+  #requireSignature(message: Hex, signature: Hex): void {
+    if (!verifySignature(this.#network.ledgerKey, message, signature)) {
+      throw new CallError("MALFORMED", `a response is not signed by ledgerKey=${this.#network.ledgerKey}`);
+    }
+  }
+
+  #call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>): Promise<R> {
+    const deadline = new Deadline(this.#timeoutMillis);
+    return retryUntil(`ledger method ${method.id}`, deadline, () =>
+      this.#transport.call(endpoint, method, request, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS)),
+    );
+  }
+}

@@ -1,0 +1,115 @@
+import { readFile } from "node:fs/promises";
+import { encode, type Hex, requireValid } from "./codec.js";
+import { computeHash, hashCodec, keyCodec } from "./crypto.js";
+import { type Committee, committeeCodec } from "./objects.js";
+import type { Endpoint } from "./transport.js";
+import type { TrustAnchors } from "./verifier.js";
+
+/** The fields of `network.json` that this SDK reads. */
+export type NetworkFile = {
+  parameters: {
+    network_id: Hex;
+    ledger_key: Hex;
+    genesis_time_millis: number;
+    batch_interval_millis: number;
+    accept_margin_millis: number;
+    lock_lifetime_millis: number;
+  };
+  organizations: { name: string; ca_certificate: string }[];
+  committees: readonly Committee[];
+  ledger_partitions: { primary: string }[];
+  gateway_groups: { members: string[] }[];
+};
+
+/** The fields of a spend or a lock that select its nodes. */
+export type Partitioned = { committeeId: number; owner: Hex };
+
+export function computeKeyHash(networkId: Hex, key: Hex): bigint {
+  return BigInt(`0x${computeHash(networkId, "partition", key).slice(0, 8)}`);
+}
+
+function parseEndpoint(file: NetworkFile, text: string): Endpoint {
+  const [, organization, host, port] = /^([^@]+)@\[?(.+?)\]?:(\d+)$/.exec(text) ?? [];
+  requireValid(organization !== undefined && host !== undefined, `endpoint "${text}" is not organization@host:port`);
+  const caCertificate = file.organizations.find(({ name }) => name === organization)?.ca_certificate;
+  requireValid(
+    caCertificate !== undefined && caCertificate !== "",
+    `organization "${organization}" has no ca_certificate`,
+  );
+  return { organization, host, port: Number(port), caCertificate };
+}
+
+/** A network's public parameters, and the routing to its nodes. */
+export class Network implements TrustAnchors {
+  readonly networkId: Hex;
+  readonly ledgerKey: Hex;
+  /** The genesis committees. `Ledger.getRegistry` also returns later ones. */
+  readonly committees: readonly Committee[];
+  readonly genesisTimeMillis: bigint;
+  readonly batchIntervalMillis: bigint;
+  readonly acceptMarginMillis: bigint;
+  readonly lockLifetimeMillis: bigint;
+  readonly #partitions: Endpoint[];
+  readonly #gatewayGroups: Endpoint[][];
+
+  constructor(file: NetworkFile) {
+    const { parameters } = file;
+    encode(hashCodec, parameters.network_id);
+    encode(keyCodec, parameters.ledger_key);
+    for (const committee of file.committees) encode(committeeCodec, committee);
+    this.networkId = parameters.network_id;
+    this.ledgerKey = parameters.ledger_key;
+    this.committees = file.committees;
+    this.genesisTimeMillis = BigInt(parameters.genesis_time_millis);
+    this.batchIntervalMillis = BigInt(parameters.batch_interval_millis);
+    this.acceptMarginMillis = BigInt(parameters.accept_margin_millis);
+    this.lockLifetimeMillis = BigInt(parameters.lock_lifetime_millis);
+    this.#partitions = file.ledger_partitions.map(({ primary }) => parseEndpoint(file, primary));
+    this.#gatewayGroups = file.gateway_groups.map(({ members }) =>
+      members.map((member) => parseEndpoint(file, member)),
+    );
+    requireValid(this.committees.length > 0 && this.#partitions.length > 0, "committees or ledger_partitions is empty");
+  }
+
+  static async load(path: string): Promise<Network> {
+    const text = await readFile(path, "utf8");
+    try {
+      return new Network(JSON.parse(text));
+    } catch (cause) {
+      throw new Error(`${path} is not a valid network.json: ${cause}`, { cause });
+    }
+  }
+
+  getRegistryPartition(): Endpoint {
+    return this.#partitions[0] as Endpoint;
+  }
+
+  getAccountPartition(account: Hex): Endpoint {
+    const index = (computeKeyHash(this.networkId, account) * BigInt(this.#partitions.length)) >> 32n;
+    return this.#partitions[Number(index)] as Endpoint;
+  }
+
+  getOwnerPartition(subject: Partitioned): Endpoint {
+    return this.#partitions[this.#computeIndex(subject, this.#partitions.length)] as Endpoint;
+  }
+
+  /** Returns the gateways of `acquirer`, by default the organization of the first group, in order of preference. */
+  getGateways(subject: Partitioned, acquirer?: string): Endpoint[] {
+    const groups = this.getGatewayGroups(acquirer);
+    const members = groups[this.#computeIndex(subject, groups.length)] as Endpoint[];
+    const preferredIndex = this.#computeIndex(subject, groups.length * members.length) % members.length;
+    return [...members.slice(preferredIndex), ...members.slice(0, preferredIndex)];
+  }
+
+  getGatewayGroups(acquirer = this.#gatewayGroups[0]?.[0]?.organization): Endpoint[][] {
+    const groups = this.#gatewayGroups.filter((members) => members[0]?.organization === acquirer);
+    if (groups.length === 0) throw new RangeError(`acquirer=${acquirer} has no gateway group`);
+    return groups;
+  }
+
+  #computeIndex({ committeeId, owner }: Partitioned, targetCount: number): number {
+    const committeeCount = BigInt(this.committees.length);
+    const position = ((BigInt(committeeId) % committeeCount) << 32n) + computeKeyHash(this.networkId, owner);
+    return Number((position * BigInt(targetCount)) / (committeeCount << 32n));
+  }
+}

@@ -1,0 +1,157 @@
+import {
+  bool,
+  boundedVarint,
+  type Codec,
+  constrain,
+  count,
+  encode,
+  fixedHex,
+  type Hex,
+  list,
+  prefixed,
+  readRepeated,
+  requireValid,
+  struct,
+  union,
+  VARINT_LIMIT,
+  varint,
+} from "./codec.js";
+import { computeHash, hashCodec, keyCodec, signatureCodec } from "./crypto.js";
+
+export const MAX_INPUT_COUNT = 8;
+
+export type Committee = { id: number; operators: readonly Hex[]; threshold: number };
+export type LockTerms = { owner: Hex; committeeId: number; fallbackTimeMillis: bigint };
+export type Lock = { terms: LockTerms; amount: bigint; fundingId: Hex };
+export type BatchHeader = { height: bigint; timeMillis: bigint; previousHash: Hex; lockRoot: Hex; contentRoot: Hex };
+export type SignedHeader = { header: BatchHeader; confirmed: boolean; signature: Hex };
+export type MerklePath = { directions: bigint; siblings: readonly Hex[] };
+export type LockProof = { path: MerklePath; signedHeader: SignedHeader };
+export type ProvenLock = { lock: Lock; proof: LockProof };
+export type Input = { lockId: Hex; offset: bigint; amount: bigint };
+export type Payee = { kind: "account"; account: Hex } | { kind: "lock"; terms: LockTerms };
+export type PaymentId = { terminalId: bigint; nonce: Hex };
+export type Spend = { owner: Hex; committeeId: number; inputs: readonly Input[]; payee: Payee; paymentId: PaymentId };
+export type SignedSpend = { spend: Spend; signature: Hex };
+export type Payment = { signedSpend: SignedSpend; locks: readonly ProvenLock[] };
+/** What a terminal asks a wallet to sign. */
+export type Invoice = { payee: Hex; amount: bigint; paymentId: PaymentId };
+
+export const committeeIdCodec = boundedVarint(2 ** 24 - 1);
+export const amountCodec = constrain(varint, (amount) => amount > 0n, "an amount must be positive");
+
+export const committeeCodec = constrain(
+  struct<Committee>({ id: committeeIdCodec, operators: list(keyCodec, 31), threshold: count }),
+  ({ operators, threshold }) =>
+    new Set(operators).size === operators.length && 2 * threshold > operators.length && threshold <= operators.length,
+  "a committee needs n distinct operators and a threshold k with n/2 < k <= n",
+);
+
+export const lockTermsCodec = struct<LockTerms>({
+  owner: keyCodec,
+  committeeId: committeeIdCodec,
+  fallbackTimeMillis: varint,
+});
+
+export const lockCodec = prefixed(
+  1,
+  struct<Lock>({ terms: lockTermsCodec, amount: amountCodec, fundingId: hashCodec }),
+);
+
+export const batchHeaderCodec = prefixed(
+  1,
+  struct<BatchHeader>({
+    height: varint,
+    timeMillis: varint,
+    previousHash: hashCodec,
+    lockRoot: hashCodec,
+    contentRoot: hashCodec,
+  }),
+);
+
+export const signedHeaderCodec = struct<SignedHeader>({
+  header: batchHeaderCodec,
+  confirmed: bool,
+  signature: signatureCodec,
+});
+
+const pathDepthCodec = boundedVarint(48);
+
+const merklePathCodec: Codec<MerklePath> = {
+  write({ directions, siblings }, chunks) {
+    pathDepthCodec.write(siblings.length, chunks);
+    varint.write(directions, chunks);
+    for (const sibling of siblings) hashCodec.write(sibling, chunks);
+  },
+  read(reader) {
+    const depth = pathDepthCodec.read(reader);
+    const directions = varint.read(reader);
+    requireValid(directions >> BigInt(depth) === 0n, `directions=${directions} is not below 2^${depth}`);
+    return { directions, siblings: readRepeated(hashCodec, depth, reader) };
+  },
+};
+
+export const lockProofCodec = prefixed(
+  1,
+  struct<LockProof>({ path: merklePathCodec, signedHeader: signedHeaderCodec }),
+);
+
+export const provenLockCodec = struct<ProvenLock>({ lock: lockCodec, proof: lockProofCodec });
+
+const inputCodec = constrain(
+  struct<Input>({ lockId: hashCodec, offset: varint, amount: amountCodec }),
+  ({ offset, amount }) => offset + amount < VARINT_LIMIT,
+  "an input's offset + amount must be below 2^63",
+);
+
+const inputsCodec = constrain(
+  list(inputCodec, MAX_INPUT_COUNT),
+  (inputs) =>
+    inputs.length > 0 &&
+    inputs.every((input, index) => input.lockId > (inputs[index - 1]?.lockId ?? "")) &&
+    sumAmounts(inputs) < VARINT_LIMIT,
+  "a spend needs 1 to 8 inputs in strictly ascending order of lockId, whose sum is below 2^63",
+);
+
+const payeeCodec = union<Payee>({
+  account: [1, struct({ account: keyCodec })],
+  lock: [2, struct({ terms: lockTermsCodec })],
+});
+
+export const paymentIdCodec = struct<PaymentId>({ terminalId: varint, nonce: fixedHex(16) });
+
+export const spendCodec = prefixed(
+  1,
+  struct<Spend>({
+    owner: keyCodec,
+    committeeId: committeeIdCodec,
+    inputs: inputsCodec,
+    payee: payeeCodec,
+    paymentId: paymentIdCodec,
+  }),
+);
+
+export const signedSpendCodec = struct<SignedSpend>({ spend: spendCodec, signature: signatureCodec });
+
+export const paymentCodec = constrain(
+  struct<Payment>({ signedSpend: signedSpendCodec, locks: list(provenLockCodec, MAX_INPUT_COUNT) }),
+  ({ signedSpend, locks }) => locks.length === signedSpend.spend.inputs.length,
+  "a payment needs one lock per input",
+);
+
+export const invoiceCodec = prefixed(
+  1,
+  struct<Invoice>({ payee: keyCodec, amount: amountCodec, paymentId: paymentIdCodec }),
+);
+
+export function sumAmounts(items: readonly { amount: bigint }[]): bigint {
+  return items.reduce((sum, item) => sum + item.amount, 0n);
+}
+
+export function computeLockId(networkId: Hex, lock: Lock): Hex {
+  return computeHash(networkId, "lock", encode(lockCodec, lock));
+}
+
+export function computeSpendId(networkId: Hex, spend: Spend): Hex {
+  return computeHash(networkId, "spend", encode(spendCodec, spend));
+}

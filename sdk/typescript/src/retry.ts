@@ -1,0 +1,43 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { CallError } from "./transport.js";
+
+/** A point on the monotonic clock. */
+export class Deadline {
+  readonly #endMillis: number;
+
+  constructor(readonly timeoutMillis: number) {
+    if (!(timeoutMillis > 0 && timeoutMillis < 2 ** 31)) {
+      throw new RangeError(`timeoutMillis must be in (0, 2^31), got ${timeoutMillis}`);
+    }
+    this.#endMillis = performance.now() + timeoutMillis;
+  }
+
+  get remainingMillis(): number {
+    return Math.max(0, this.#endMillis - performance.now());
+  }
+}
+
+/** Exponential from 25 ms to 1 s, with jitter. */
+export function computeBackoffMillis(attemptIndex: number): number {
+  return Math.min(25 * 2 ** attemptIndex, 1_000) * (0.5 + Math.random() / 2);
+}
+
+/** Repeats `attempt` while it returns `undefined` or throws a retryable `CallError`. Throws `TIMEOUT` at the deadline. */
+export async function retryUntil<T>(
+  description: string,
+  deadline: Deadline,
+  attempt: (attemptIndex: number) => Promise<T | undefined>,
+): Promise<T> {
+  let lastError = "";
+  for (let attemptIndex = 0; deadline.remainingMillis > 0; attemptIndex++) {
+    try {
+      const result = await attempt(attemptIndex);
+      if (result !== undefined) return result;
+    } catch (error) {
+      if (!(error instanceof CallError && error.retryable)) throw error;
+      lastError = `; the last error was ${error.message}`;
+    }
+    await sleep(Math.min(computeBackoffMillis(attemptIndex), deadline.remainingMillis));
+  }
+  throw new CallError("TIMEOUT", `${description} did not finish in ${deadline.timeoutMillis} ms${lastError}`);
+}

@@ -1,0 +1,237 @@
+import { decode, encode, enumeration, type Hex, struct } from "./codec.js";
+import { generateHex } from "./crypto.js";
+import {
+  type Credential,
+  GatewayClient,
+  type GatewayOptions,
+  type PaymentOutcome,
+  parseCredential,
+  type Refund,
+  type SettlementOutcome,
+} from "./gateway.js";
+import type { Network } from "./network.js";
+import {
+  type Invoice,
+  invoiceCodec,
+  type Payment,
+  type PaymentId,
+  paymentCodec,
+  type Spend,
+  spendCodec,
+  sumAmounts,
+} from "./objects.js";
+import type { RefusalCode } from "./refusals.js";
+import { Deadline, retryUntil } from "./retry.js";
+import { ReversalQueue } from "./reversals.js";
+import { type Change, Store } from "./store.js";
+import { TlsTransport, type Transport } from "./transport.js";
+
+const INTENT_PREFIX = "intent/";
+const OUTCOME_PREFIX = "outcome/";
+const MAX_INTENT_COUNT = 100_000;
+const OUTCOME_RETENTION_MILLIS = 30 * 24 * 3_600_000;
+const PRUNE_INTERVAL_MILLIS = 3_600_000;
+const DEFAULT_CALL_TIMEOUT_MILLIS = 30_000;
+
+/** After `refused` or `timed_out` the shopper's net debit is zero, and a retry is a new tap. */
+export type TapOutcome = Exclude<PaymentOutcome, { kind: "pending" }>;
+export type TapRecord = { state: "pending" | "accepted" | "reversed"; spend: Spend };
+
+export type TerminalOptions = GatewayOptions & {
+  /** Required with a merchant's own API key, which names no terminal. */
+  terminalId?: bigint;
+  transport?: Transport;
+};
+
+export type SubmitOptions = {
+  /** Default: 300. */
+  timeoutMillis?: number;
+  /** Votes required beyond the threshold. Default: 0. */
+  extraVotes?: number;
+  /** Whether `accepted` carries the certificate. Default: false. */
+  includeCertificate?: boolean;
+};
+
+const tapRecordCodec = struct<TapRecord>({
+  state: enumeration(0, ["pending", "accepted", "reversed"]),
+  spend: spendCodec,
+});
+
+/** A nonce starts with its time, so that old outcomes form one key range. Its other 80 bits are random. */
+function formatNoncePrefix(timeMillis: number): Hex {
+  return Math.max(0, timeMillis).toString(16).padStart(12, "0");
+}
+
+function replaceIntent({ signedSpend: { spend } }: Payment, state: TapRecord["state"]): Change[] {
+  const { nonce } = spend.paymentId;
+  return [
+    { key: INTENT_PREFIX + nonce },
+    { key: OUTCOME_PREFIX + nonce, value: encode(tapRecordCodec, { state, spend }) },
+  ];
+}
+
+function findMismatch(invoice: Invoice, { payee, inputs, paymentId }: Spend): RefusalCode | undefined {
+  if (paymentId.terminalId !== invoice.paymentId.terminalId || paymentId.nonce !== invoice.paymentId.nonce) {
+    return "wrong_payment_id";
+  }
+  if (payee.kind !== "account" || payee.account !== invoice.payee) return "wrong_payee";
+  return sumAmounts(inputs) === invoice.amount ? undefined : "wrong_amount";
+}
+
+/**
+ * Decides taps. An intent is durable before its payment is sent, and an acceptance before it is reported. Every intent
+ * without a stored acceptance is reversed, also after a restart.
+ */
+export class Terminal {
+  readonly #store: Store;
+  readonly #gateways: GatewayClient;
+  readonly #credential: Credential;
+  readonly #reversals: ReversalQueue;
+  readonly #openInvoices = new WeakSet<Invoice>();
+  readonly #activeTaps = new Set<Promise<TapOutcome>>();
+  #lastPruneMillis = Number.NEGATIVE_INFINITY;
+  #isClosed = false;
+
+  private constructor(
+    readonly terminalId: bigint,
+    credential: Credential,
+    store: Store,
+    gateways: GatewayClient,
+  ) {
+    this.#credential = credential;
+    this.#store = store;
+    this.#gateways = gateways;
+    this.#reversals = new ReversalQueue(gateways, credential, (payments) =>
+      store.write(...payments.flatMap((payment) => replaceIntent(payment, "reversed"))),
+    );
+  }
+
+  /** Opens or creates the store in `directory`, and resumes its reversals. */
+  static async open(
+    network: Network,
+    directory: string,
+    apiKey: string,
+    options: TerminalOptions = {},
+  ): Promise<Terminal> {
+    const credential = parseCredential(apiKey);
+    const terminalId = options.terminalId ?? credential.terminalId;
+    if (terminalId === undefined || terminalId !== (credential.terminalId ?? terminalId)) {
+      throw new RangeError(
+        `terminalId=${options.terminalId} does not fit an apiKey of terminal=${credential.terminalId ?? "merchant"}`,
+      );
+    }
+    const gateways = new GatewayClient(network, options.transport ?? new TlsTransport(), options);
+    const identity = `format 1, terminal ${terminalId} of merchant ${credential.merchant} on network ${network.networkId}`;
+    const store = await Store.open(directory, identity, true);
+    const terminal = new Terminal(terminalId, credential, store, gateways);
+    for (const payment of (await store.readAll(INTENT_PREFIX, paymentCodec)).values()) terminal.#reversals.add(payment);
+    return terminal;
+  }
+
+  get pendingReversalCount(): number {
+    return this.#reversals.size;
+  }
+
+  /** Opens the connections before the first tap, and returns the number of gateways that are ready. */
+  connect(): Promise<number> {
+    return this.#gateways.connect();
+  }
+
+  /** Returns an invoice that `submit` takes once, and only from this `Terminal` object. */
+  beginTap(amount: bigint): Invoice {
+    const paymentId = Object.freeze({
+      terminalId: this.terminalId,
+      nonce: formatNoncePrefix(Date.now()) + generateHex(10),
+    });
+    const invoice = Object.freeze({ payee: this.#credential.merchant, amount, paymentId });
+    encode(invoiceCodec, invoice);
+    this.#openInvoices.add(invoice);
+    return invoice;
+  }
+
+  /** Decides the tap. The outcome is final. Throws for a malformed payment, or if the store fails. */
+  async submit(invoice: Invoice, payment: Payment, options: SubmitOptions = {}): Promise<TapOutcome> {
+    if (this.#isClosed) throw new Error("the terminal is closed");
+    const deadline = new Deadline(options.timeoutMillis ?? 300);
+    // The copy keeps the caller from changing a payment that is queued for reversal.
+    const intent = decode(paymentCodec, encode(paymentCodec, payment));
+    const code = this.#openInvoices.delete(invoice)
+      ? findMismatch(invoice, intent.signedSpend.spend)
+      : "wrong_payment_id";
+    if (code !== undefined) return { kind: "refused", code };
+    if (this.#reversals.size + this.#activeTaps.size >= MAX_INTENT_COUNT)
+      return { kind: "refused", code: "overloaded" };
+    const tap = this.#decideTap(invoice, intent, deadline, options);
+    this.#activeTaps.add(tap);
+    return tap.finally(() => this.#activeTaps.delete(tap));
+  }
+
+  /** Returns what the store holds about a tap of the last 30 days, or `undefined` if its payment was never sent. */
+  async getTap({ terminalId, nonce }: PaymentId): Promise<TapRecord | undefined> {
+    if (terminalId !== this.terminalId) return undefined;
+    const intent = await this.#store.read(INTENT_PREFIX + nonce, paymentCodec);
+    if (intent !== undefined) return { state: "pending", spend: intent.signedSpend.spend };
+    return this.#store.read(OUTCOME_PREFIX + nonce, tapRecordCodec);
+  }
+
+  getPaymentStatus(spend: Spend, timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<SettlementOutcome> {
+    return this.#gateways.getPaymentStatus(this.#credential, spend, new Deadline(timeoutMillis));
+  }
+
+  /** Needs the merchant's own API key. Refunds with equal `spend`, `refundId` and `amount` take effect once. */
+  refund(refund: Refund, timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<SettlementOutcome> {
+    return this.#gateways.refundPayment(this.#credential, refund, new Deadline(timeoutMillis));
+  }
+
+  /** Resolves when no reversal is pending. */
+  async awaitReversals(timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<void> {
+    await retryUntil("the pending reversals", new Deadline(timeoutMillis), async () => {
+      if (this.#reversals.failure !== undefined) throw this.#reversals.failure;
+      return this.#reversals.size === 0 ? true : undefined;
+    });
+  }
+
+  /** Waits for the taps in flight. Pending reversals resume at the next `open`. */
+  async close(): Promise<void> {
+    this.#isClosed = true;
+    await Promise.allSettled(this.#activeTaps);
+    this.#reversals.stop();
+    this.#gateways.transport.close();
+    await this.#store.close();
+  }
+
+  async #decideTap(
+    invoice: Invoice,
+    payment: Payment,
+    deadline: Deadline,
+    options: SubmitOptions,
+  ): Promise<TapOutcome> {
+    const { extraVotes = 0, includeCertificate = false } = options;
+    const intent = { key: INTENT_PREFIX + invoice.paymentId.nonce, value: encode(paymentCodec, payment) };
+    await Promise.all([this.#store.write(intent), this.#pruneOutcomes()]);
+    const request = {
+      credential: this.#credential,
+      payment,
+      expectedAmount: invoice.amount,
+      extraVotes,
+      includeCertificate,
+    };
+    let outcome: PaymentOutcome | undefined;
+    try {
+      outcome = await this.#gateways.submitPayment(request, deadline);
+    } finally {
+      if (outcome?.kind !== "accepted") this.#reversals.add(payment);
+    }
+    if (outcome.kind === "accepted") await this.#store.write(...replaceIntent(payment, "accepted"));
+    return outcome.kind === "pending" ? { kind: "timed_out" } : outcome;
+  }
+
+  async #pruneOutcomes(): Promise<void> {
+    if (performance.now() - this.#lastPruneMillis < PRUNE_INTERVAL_MILLIS) return;
+    this.#lastPruneMillis = performance.now();
+    await this.#store.deleteRange(
+      OUTCOME_PREFIX,
+      OUTCOME_PREFIX + formatNoncePrefix(Date.now() - OUTCOME_RETENTION_MILLIS),
+    );
+  }
+}

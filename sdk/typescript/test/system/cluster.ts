@@ -1,0 +1,178 @@
+// Runs outside the checkout, against the installed package and a running cluster.
+// Usage: node cluster.mjs CLUSTER_DIRECTORY MERCHANT_API_KEY_FILE
+import assert from "node:assert/strict";
+import { cpSync, mkdtempSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  CallError,
+  type Endpoint,
+  Ledger,
+  type Method,
+  Network,
+  SigningKey,
+  signOperation,
+  Terminal,
+  type TerminalOptions,
+  TlsTransport,
+  verifyCertificate,
+  verifyPayment,
+  Wallet,
+} from "@signonce/sdk";
+
+const [SUBMIT_PAYMENTS, REVERSE_PAYMENTS] = [400, 401];
+const TIMEOUT_MILLIS = 120_000;
+const TAP_OPTIONS = { timeoutMillis: 20_000, includeCertificate: true };
+const [clusterDirectory = "", apiKeyFile = ""] = process.argv.slice(2);
+const networkFile = join(clusterDirectory, "network.json");
+const network = await Network.load(networkFile);
+const issuerKey = new SigningKey(
+  readFileSync(join(clusterDirectory, "organizations/ledger/issuer.key"), "utf8").trim(),
+);
+
+/** Passes each call to `intercept`, which may make it by calling `forward`. */
+class InterceptingTransport extends TlsTransport {
+  constructor(readonly intercept: <R>(methodId: number, forward: () => Promise<R>) => Promise<R>) {
+    super();
+  }
+
+  override call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
+    return this.intercept(method.id, () => super.call(endpoint, method, request, timeoutMillis));
+  }
+}
+
+async function waitUntil(condition: () => Promise<boolean>): Promise<void> {
+  for (const startMillis = performance.now(); !(await condition()); await sleep(100)) {
+    assert.ok(performance.now() - startMillis < TIMEOUT_MILLIS, `timed out waiting until ${condition}`);
+  }
+}
+
+function waitForAccountBalance(wallet: Wallet, expected: bigint): Promise<void> {
+  return waitUntil(async () => (await wallet.ledger.getAccount(wallet.publicKey)).balance === expected);
+}
+
+async function createWallet(context: TestContext, amounts: bigint[], directory = mkdtempSync("wallet-")) {
+  const wallet = await Wallet.create(network, directory, { timeoutMillis: TIMEOUT_MILLIS });
+  context.after(() => wallet.close());
+  for (const amount of amounts) {
+    await wallet.ledger.submitOperation(
+      signOperation(network.networkId, issuerKey, { kind: "issue", account: wallet.publicKey, amount }),
+    );
+    await wallet.fund(amount);
+  }
+  await wallet.awaitPendingFunds();
+  return wallet;
+}
+
+async function openTerminal(context: TestContext, options: TerminalOptions = {}, directory = mkdtempSync("terminal-")) {
+  const terminal = await Terminal.open(network, directory, readFileSync(apiKeyFile, "utf8"), {
+    terminalId: 9n,
+    ...options,
+  });
+  context.after(() => terminal.close());
+  await waitUntil(async () => (await terminal.connect()) > 0);
+  return terminal;
+}
+
+async function payInvoice(wallet: Wallet, terminal: Terminal, amount: bigint) {
+  const invoice = terminal.beginTap(amount);
+  const payment = await wallet.pay(invoice);
+  return { payment, spend: payment.signedSpend.spend, outcome: await terminal.submit(invoice, payment, TAP_OPTIONS) };
+}
+
+test("concurrent taps over several locks are accepted, verify and settle", async (context) => {
+  const wallet = await createWallet(context, [333n, 333n, 334n]);
+  const terminal = await openTerminal(context);
+  const taps = await Promise.all(Array.from({ length: 20 }, () => payInvoice(wallet, terminal, 50n)));
+  for (const { payment, spend, outcome } of taps) {
+    assert.ok(
+      outcome.kind === "accepted" && outcome.certificate !== undefined,
+      JSON.stringify(outcome.kind === "refused" ? outcome : outcome.kind),
+    );
+    assert.equal(verifyPayment(network, payment).valid, true);
+    assert.equal(verifyCertificate(network, outcome.certificate).valid, true);
+    await waitUntil(async () => (await terminal.getPaymentStatus(spend)).kind === "confirmed");
+  }
+});
+
+test("a silent gateway is hedged, and a repeated refund takes effect once", async (context) => {
+  const wallet = await createWallet(context, [1_000n]);
+  let submissionCount = 0;
+  const transport = new InterceptingTransport((methodId, forward) =>
+    methodId === SUBMIT_PAYMENTS && submissionCount++ === 0 ? new Promise(() => {}) : forward(),
+  );
+  const terminal = await openTerminal(context, { transport });
+  const { spend, outcome } = await payInvoice(wallet, terminal, 280n);
+  assert.equal(outcome.kind, "accepted");
+
+  for (const refundId of [1n, 1n, 2n])
+    assert.equal((await terminal.refund({ spend, refundId, amount: 100n })).kind, "refunded");
+  assert.deepEqual(await terminal.refund({ spend, refundId: 3n, amount: 81n }), {
+    kind: "refused",
+    code: "refund_limit_exceeded",
+  });
+  await waitForAccountBalance(wallet, 200n);
+});
+
+test("taps whose request or acceptance was lost are reversed after a restart", async (context) => {
+  const wallet = await createWallet(context, [1_000n]);
+  const directory = mkdtempSync("terminal-");
+  let isRequestLost = true;
+  const transport = new InterceptingTransport(async (methodId, forward) => {
+    if (methodId !== SUBMIT_PAYMENTS && methodId !== REVERSE_PAYMENTS) return forward();
+    if (methodId === SUBMIT_PAYMENTS && !isRequestLost) await forward();
+    throw new CallError("UNAVAILABLE", "the test dropped the message");
+  });
+  const terminal = await openTerminal(context, { transport }, directory);
+  assert.equal((await payInvoice(wallet, terminal, 100n)).outcome.kind, "refused");
+  isRequestLost = false;
+  assert.equal((await payInvoice(wallet, terminal, 280n)).outcome.kind, "refused");
+  assert.equal(terminal.pendingReversalCount, 2);
+  await terminal.close();
+
+  await (await openTerminal(context, {}, directory)).awaitReversals(TIMEOUT_MILLIS);
+  await waitForAccountBalance(wallet, 380n);
+});
+
+test("a copy of a wallet cannot spend the same range", async (context) => {
+  const [directory, copyDirectory] = [mkdtempSync("wallet-"), mkdtempSync("wallet-")];
+  const wallet = await createWallet(context, [1_000n], directory);
+  cpSync(directory, copyDirectory, { recursive: true });
+  const copy = await Wallet.open(network, copyDirectory);
+  context.after(() => copy.close());
+  const terminal = await openTerminal(context);
+
+  assert.equal((await payInvoice(wallet, terminal, 280n)).outcome.kind, "accepted");
+  assert.deepEqual((await payInvoice(copy, terminal, 280n)).outcome, { kind: "refused", code: "conflict" });
+  await terminal.awaitReversals(TIMEOUT_MILLIS);
+});
+
+test("a transfer becomes the recipient's lock, which stays spendable while its reclaim is queued", async (context) => {
+  const [sender, recipient] = [await createWallet(context, [1_000n]), await createWallet(context, [])];
+  assert.notEqual((await sender.send(recipient.publicKey, 400n)).kind, "refused");
+  await waitUntil(
+    async () => (await sender.synchronize()).spendable === 600n && (await recipient.synchronize()).spendable === 400n,
+  );
+
+  assert.deepEqual([(await recipient.reclaim()).length, (await recipient.reclaim()).length], [1, 0]);
+  assert.equal((await payInvoice(recipient, await openTerminal(context), 280n)).outcome.kind, "accepted");
+  await assert.rejects(recipient.fund(1n), { code: "insufficient_funds" });
+});
+
+test("a server is refused unless its own organization's CA issued its certificate", async (context) => {
+  const file = JSON.parse(readFileSync(networkFile, "utf8"));
+  const otherCertificate = network.getGatewayGroups()[0]?.[0]?.caCertificate;
+  for (const organization of file.organizations) organization.ca_certificate = otherCertificate;
+  const errors: string[] = [];
+  const transport = new InterceptingTransport((_, forward) =>
+    forward().catch((error) => {
+      errors.push(error.message);
+      throw new CallError("FORBIDDEN", "the test makes no second attempt");
+    }),
+  );
+  const ledger = new Ledger(new Network(file), { transport });
+  context.after(() => ledger.close());
+  await assert.rejects(ledger.getRegistry());
+  assert.match(errors.join(), /certificate/);
+});
