@@ -1,15 +1,15 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.signonce.systemtests.Processes.runProcess;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class PackagingTest {
     private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
-    private static final long PROCESS_TIMEOUT_MINUTES = 15;
 
     @RegisterExtension
     static final ClusterExtension CLUSTER =
@@ -105,6 +104,42 @@ class PackagingTest {
                 .contains("ACCEPTED", "spendable: 720");
     }
 
+    @Test
+    void npmTarballPaysRefundsAndReverses() throws Exception {
+        Path sdk = clone.resolve("sdk/typescript");
+        Path project = Files.createTempDirectory(root, "npm-tarball-");
+        runProcess(sdk, "npm", "ci", "--prefer-offline");
+        runProcess(sdk, "npm", "pack", "--pack-destination", project);
+        try (Stream<Path> tarballs = Files.list(project)) {
+            installNpmPackage(project, tarballs.findFirst().orElseThrow());
+        }
+        Path script = Files.copy(sdk.resolve("target/test/system/cluster.js"), project.resolve("cluster.mjs"));
+        Path apiKey = project.resolve("merchant.key");
+        CLUSTER.runCommand("merchant", "api-key", "--write", apiKey).requireSuccess();
+
+        assertThat(runProcess(project, "node", "--test-reporter=tap", script, CLUSTER.getDeployment().directory(), apiKey))
+                .containsPattern("# pass [1-9]")
+                .contains("# fail 0");
+    }
+
+    @Test
+    void npmPackageOfTheGitUrlPays() throws Exception {
+        assumeFalse(runProcess(root, "npm", "--version").matches("(?s)(\\d|10)\\..*"), "::path: needs npm 11");
+        Path project = Files.createTempDirectory(root, "npm-git-");
+        installNpmPackage(project, "git+" + CHECKOUT.toUri() + "#HEAD::path:sdk/typescript");
+        Path script = Files.copy(clone.resolve("sdk/typescript/examples/first-payment.mjs"), project.resolve("first-payment.mjs"));
+        Path apiKey = project.resolve("terminal.key");
+        CLUSTER.runCommand("merchant", "api-key", "--terminal", 3, "--write", apiKey).requireSuccess();
+
+        assertThat(runProcess(project, "node", script, CLUSTER.getDeployment().directory(), apiKey, "state"))
+                .contains("accepted, spendable: 720", "valid certificate: true");
+    }
+
+    private static void installNpmPackage(Path project, Object specifier) throws Exception {
+        Files.writeString(project.resolve("package.json"), "{}");
+        runProcess(project, "npm", "install", "--prefer-offline", "--no-audit", specifier);
+    }
+
     private static void assertLauncherPays(Path launcher) throws Exception {
         Path directory = Files.createTempDirectory(root, "user-");
         runProcess(
@@ -145,28 +180,5 @@ class PackagingTest {
                 new ArrayList<>(List.of("mvn", "--batch-mode", "--quiet", "-Dmaven.repo.local=" + localRepository));
         command.addAll(List.of(arguments));
         runProcess(directory, command.toArray());
-    }
-
-    /** Returns the output of a command that must succeed. */
-    private static String runProcess(Path directory, Object... command) throws Exception {
-        Path outputFile = Files.createTempFile(root, "output-", ".log");
-        ProcessBuilder builder = new ProcessBuilder(
-                        Arrays.stream(command).map(String::valueOf).toList())
-                .directory(directory.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(outputFile.toFile());
-        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        Process process = builder.start();
-        try {
-            boolean exited = process.waitFor(PROCESS_TIMEOUT_MINUTES, TimeUnit.MINUTES);
-            String output = Files.readString(outputFile);
-            assertThat(exited && process.exitValue() == 0)
-                    .as("%s succeeds; its output is:%n%s", builder.command(), output)
-                    .isTrue();
-            return output;
-        } finally {
-            process.descendants().forEach(ProcessHandle::destroyForcibly);
-            process.destroyForcibly();
-        }
     }
 }
