@@ -37,3 +37,7 @@ own was not built. LevelDB's asynchronous writes are unordered, so a small queue
 elsewhere, so the wallet generates its key and refuses a key file without its store.
 
 **One payment per request.** A process makes 1,160 taps/s, wallet included. A terminal needs one a second, so requests are not batched.
+
+**Installing from git.** `npm install 'git+URL#HEAD::path:sdk/typescript'` failed with npm 11.19: it reads the manifest from the
+subdirectory, then drops the path from the resolved URL and looks for `package.json` at the root. The repository therefore has
+a small root manifest that points into the SDK, and a unit test keeps its version and dependencies equal to the SDK's.

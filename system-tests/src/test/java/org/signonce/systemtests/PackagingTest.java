@@ -1,7 +1,6 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.signonce.systemtests.Processes.runProcess;
 
@@ -117,19 +116,26 @@ class PackagingTest {
         Path apiKey = project.resolve("merchant.key");
         CLUSTER.runCommand("merchant", "api-key", "--write", apiKey).requireSuccess();
 
-        assertThat(runProcess(project, "node", "--test-reporter=tap", script, CLUSTER.getDeployment().directory(), apiKey))
+        assertThat(runProcess(
+                        project,
+                        "node",
+                        "--test-reporter=tap",
+                        script,
+                        CLUSTER.getDeployment().directory(),
+                        apiKey))
                 .containsPattern("# pass [1-9]")
                 .contains("# fail 0");
     }
 
     @Test
     void npmPackageOfTheGitUrlPays() throws Exception {
-        assumeFalse(runProcess(root, "npm", "--version").matches("(?s)(\\d|10)\\..*"), "::path: needs npm 11");
         Path project = Files.createTempDirectory(root, "npm-git-");
-        installNpmPackage(project, "git+" + CHECKOUT.toUri() + "#HEAD::path:sdk/typescript");
-        Path script = Files.copy(clone.resolve("sdk/typescript/examples/first-payment.mjs"), project.resolve("first-payment.mjs"));
+        installNpmPackage(project, "git+" + CHECKOUT.toUri());
+        Path script = Files.copy(
+                clone.resolve("sdk/typescript/examples/first-payment.mjs"), project.resolve("first-payment.mjs"));
         Path apiKey = project.resolve("terminal.key");
-        CLUSTER.runCommand("merchant", "api-key", "--terminal", 3, "--write", apiKey).requireSuccess();
+        CLUSTER.runCommand("merchant", "api-key", "--terminal", 3, "--write", apiKey)
+                .requireSuccess();
 
         assertThat(runProcess(project, "node", script, CLUSTER.getDeployment().directory(), apiKey, "state"))
                 .contains("accepted, spendable: 720", "valid certificate: true");

@@ -23,7 +23,9 @@ class TypeScriptSdkTest {
 
     @Test
     void sourcesCompileAndPassTheUnitTests() throws Exception {
-        assertThat(runProcess(SDK, "npm", "test")).containsPattern("# pass [1-9]").contains("# fail 0");
+        assertThat(runProcess(SDK, "npm", "test"))
+                .containsPattern("# pass [1-9]")
+                .contains("# fail 0");
     }
 
     @Test
