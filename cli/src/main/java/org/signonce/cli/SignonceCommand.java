@@ -4,6 +4,7 @@ import org.signonce.cli.bench.BenchCommand;
 import org.signonce.cli.bench.CheckCommand;
 import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.CommitteeCommand;
+import org.signonce.cli.cluster.ConsoleCommand;
 import org.signonce.cli.cluster.NodeCommand;
 import org.signonce.cli.cluster.OperatorCommand;
 import org.signonce.cli.cluster.ProcessCommands;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             MerchantCommand.class,
             EvidenceCommand.class,
             ClusterCommand.class,
+            ConsoleCommand.class,
             ProcessCommands.Init.class,
             ProcessCommands.Start.class,
             ShardCommand.class,

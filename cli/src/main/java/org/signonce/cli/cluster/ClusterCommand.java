@@ -17,6 +17,7 @@ import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
 import org.signonce.cluster.deploy.DeploymentGenerator;
+import org.signonce.cluster.local.ConsoleProcess;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.Json;
 import picocli.CommandLine.Command;
@@ -63,7 +64,9 @@ public final class ClusterCommand {
                 cluster.takeOwnership();
             }
             cluster.startAll(output::printProgress);
+            String consoleUrl = new ConsoleProcess(deployment).startIfStopped();
             int exitCode = printNodes(cluster, output);
+            output.printProgress("Console: " + consoleUrl);
             if (foreground) {
                 output.printProgress("Press Ctrl-C to stop the cluster.");
                 new CountDownLatch(1).await();

@@ -10,6 +10,7 @@ import org.signonce.cli.ExitCode;
 import org.signonce.cli.Output;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Topology;
+import org.signonce.cluster.console.ConsoleServer;
 import org.signonce.cluster.local.Directories;
 import org.signonce.cluster.local.LocalCluster;
 import picocli.CommandLine.Command;
@@ -30,7 +31,9 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--cluster", paramLabel = "DIRECTORY", description = "Use this running local cluster instead.")
     private @Nullable Path clusterDirectory;
 
-    @Option(names = "--keep-running", description = "Keep the cluster up for other commands until Ctrl-C.")
+    @Option(
+            names = "--keep-running",
+            description = "Keep the cluster and its web console up, with light traffic, until Ctrl-C.")
     private boolean keepsRunning;
 
     @Override
@@ -54,10 +57,13 @@ public final class DemoCommand implements Callable<Integer> {
             output.printProgress("Starting %d processes in %s, with a ledger batch every %d s"
                     .formatted(deployment.nodes().size(), deployment.directory(), BATCH_INTERVAL_MILLIS / 1000));
             cluster.startAll(output::printProgress);
-            runScript(deployment, workDirectory);
-            if (keepsRunning) {
-                output.printProgress(describeNextSteps(deployment.directory()));
-                awaitShutdown(cluster, workDirectory);
+            try (var console = new ConsoleServer(deployment)) {
+                output.printProgress("Console: " + console.getUrl());
+                runScript(deployment, workDirectory);
+                if (keepsRunning) {
+                    keepRunning(cluster, workDirectory, console.getUrl());
+                }
+                output.printProgress("To keep the cluster and its console up, run 'signonce demo --keep-running'.");
             }
         }
     }
@@ -78,25 +84,33 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    private static String describeNextSteps(Path clusterDirectory) {
+    private static String describeNextSteps(Deployment deployment, String consoleUrl) {
         return """
 
-                The cluster keeps running until Ctrl-C. In another shell:
-                  ./signonce cluster status --cluster %1$s
-                  ./signonce demo --cluster %1$s      # pay, and try a double spend, again
-                  ./signonce wallet create --cluster %1$s --wallet %1$s/wallet""".formatted(clusterDirectory);
+                Console: %2$s
+
+                The cluster keeps running, with about 20 payments a second, until Ctrl-C.
+                Open the console, and try these in another shell:
+                  export SIGNONCE_CLUSTER=%1$s
+                  ./signonce cluster kill operator-2-1            # kill a node; its shards fail over
+                  ./signonce cluster restart operator-2-1         # start it again
+                  ./signonce shard split 0 --operator operator-3  # split a shard while it signs
+                  ./signonce demo --cluster "$SIGNONCE_CLUSTER"   # try a double spend""".formatted(deployment.directory(), consoleUrl);
     }
 
     /** Never returns: the shutdown hook stops the cluster and deletes its files. */
-    private void awaitShutdown(LocalCluster cluster, Path workDirectory) throws InterruptedException {
+    private void keepRunning(LocalCluster cluster, Path workDirectory, String consoleUrl) throws InterruptedException {
+        var traffic = new BackgroundTraffic(cluster.getDeployment(), workDirectory, output::printProgress);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             try {
+                traffic.close();
                 cluster.close();
                 Directories.deleteRecursively(workDirectory);
             } catch (IOException exception) {
                 output.printProgress("cannot delete %s: %s".formatted(workDirectory, exception));
             }
         }));
+        output.printProgress(describeNextSteps(cluster.getDeployment(), consoleUrl));
         new CountDownLatch(1).await();
     }
 }

@@ -10,11 +10,11 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.directory.NetworkDirectory;
 
 /** Registers an acquirer's reversal key for a merchant. Safe to repeat after a failure. */
-final class MerchantRegistration {
+public final class MerchantRegistration {
     private MerchantRegistration() {}
 
     /** Generates {@code keyFile} if it is missing, and returns the merchant's public key. */
-    static PublicKey register(NetworkDirectory network, Path keyFile, PublicKey reversalKey) {
+    public static PublicKey register(NetworkDirectory network, Path keyFile, PublicKey reversalKey) {
         SigningKey key =
                 Files.exists(keyFile) ? KeyFiles.readSigningKey(keyFile) : KeyFiles.generateSigningKey(keyFile);
         try (Ledger ledger = Ledger.connect(network)) {

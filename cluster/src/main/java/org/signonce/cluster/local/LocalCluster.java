@@ -221,12 +221,14 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Stops the gateways first, so that they can settle what they have accepted. */
     public void stopAll() throws InterruptedException {
+        new ConsoleProcess(deployment).kill();
         stopNodes(deployment.listNodes(Role.GATEWAY));
         stopNodes(deployment.nodes());
     }
 
     /** Kills every node and deletes the cluster's files. */
     public synchronized void delete() throws IOException, InterruptedException {
+        new ConsoleProcess(deployment).kill();
         killNodes(Deployment.load(deployment.directory()).nodes());
         detach();
         deployment.deleteFiles();
@@ -237,6 +239,7 @@ public final class LocalCluster implements AutoCloseable {
     public synchronized void close() throws IOException {
         try (PortReservation _ = ports) {
             if (watchdog != null) {
+                new ConsoleProcess(deployment).kill();
                 // Reloading includes the nodes that other commands added.
                 killNodes(Deployment.load(deployment.directory()).nodes());
                 detach();

@@ -1,0 +1,204 @@
+package org.signonce.cluster.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeLayout;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.rpc.CallFailedException;
+
+/**
+ * Serves the read-only web console. The page and its scripts are public; all data needs the bearer token. The server
+ * has no connection to any node until an authenticated request arrives, and closes them when the requests stop.
+ */
+public final class ConsoleServer implements AutoCloseable {
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+    private static final int TOKEN_BYTES = 16;
+    private static final String PAYMENTS_PATH = "/api/payments/";
+    /** Must match the version in pom.xml. */
+    private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+    private static final Map<String, String> RESOURCES = Map.of(
+            "/", "index.html",
+            "/console.css", "console.css",
+            "/main.js", "main.js",
+            "/dom.js", "dom.js",
+            "/plots.js", "plots.js",
+            "/health.js", "health.js",
+            "/payments.js", "payments.js",
+            "/uplot.js", UPLOT_DIRECTORY + "uPlot.iife.min.js",
+            "/uplot.css", UPLOT_DIRECTORY + "uPlot.min.css");
+    private static final Map<String, String> CONTENT_TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
+    /** Trusted Types make the browser reject every assignment of a string as HTML. */
+    private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
+            + "connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+            + "require-trusted-types-for 'script'";
+
+    private record Response(int statusCode, String contentType, byte[] body) {}
+
+    private final Deployment deployment;
+    private final String token;
+    private final HttpServer server;
+    private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ScheduledExecutorService idleTimer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("console-idle").daemon().factory());
+    private final Semaphore searchPermit = new Semaphore(1);
+    private @Nullable ClusterMonitor monitor;
+    private long lastRequestNanos;
+
+    /** Listens on a free loopback port. */
+    public ConsoleServer(Deployment deployment) throws IOException {
+        this(deployment, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with its executor.
+    public ConsoleServer(Deployment deployment, InetSocketAddress address) throws IOException {
+        this.deployment = deployment;
+        byte[] secret = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(secret);
+        token = HexFormat.of().formatHex(secret);
+        server = HttpServer.create(address, 0);
+        server.setExecutor(requestThreads);
+        server.createContext("/", this::handleRequest);
+        server.start();
+        long periodSeconds = IDLE_TIMEOUT.toSeconds() / 4;
+        idleTimer.scheduleWithFixedDelay(
+                () -> closeMonitorIfIdle(IDLE_TIMEOUT), periodSeconds, periodSeconds, TimeUnit.SECONDS);
+    }
+
+    /** Returns the page's address. The token is in the fragment, which a browser never sends. */
+    public String getUrl() {
+        InetSocketAddress address = server.getAddress();
+        String host = address.getAddress().isAnyLocalAddress()
+                ? NodeLayout.LOOPBACK_HOST
+                : address.getAddress().getHostAddress();
+        return "http://%s:%d/#token=%s"
+                .formatted(host.contains(":") ? "[" + host + "]" : host, address.getPort(), token);
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        idleTimer.shutdownNow();
+        requestThreads.close();
+        closeMonitorIfIdle(Duration.ZERO);
+    }
+
+    private synchronized ClusterMonitor openMonitor() {
+        lastRequestNanos = System.nanoTime();
+        if (monitor == null) {
+            monitor = new ClusterMonitor(deployment);
+        }
+        return monitor;
+    }
+
+    private synchronized void closeMonitorIfIdle(Duration idleTimeout) {
+        if (monitor != null && System.nanoTime() - lastRequestNanos >= idleTimeout.toNanos()) {
+            monitor.close();
+            monitor = null;
+        }
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Response response = createResponse(exchange);
+            Headers headers = exchange.getResponseHeaders();
+            headers.set("Content-Type", response.contentType() + "; charset=utf-8");
+            headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+            headers.set("X-Content-Type-Options", "nosniff");
+            headers.set("Cache-Control", "no-store");
+            exchange.sendResponseHeaders(response.statusCode(), response.body().length);
+            exchange.getResponseBody().write(response.body());
+        }
+    }
+
+    private Response createResponse(HttpExchange exchange) throws IOException {
+        if (!exchange.getRequestMethod().equals("GET")) {
+            exchange.getResponseHeaders().set("Allow", "GET");
+            return createError(405, "method_not_allowed", "the console is read-only; only GET is supported");
+        }
+        String path = exchange.getRequestURI().getPath();
+        String resource = RESOURCES.get(path);
+        if (resource != null) {
+            return readResource(resource);
+        }
+        String authorization =
+                Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+        if (!MessageDigest.isEqual(("Bearer " + token).getBytes(UTF_8), authorization.getBytes(UTF_8))) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+            return createError(
+                    401, "unauthenticated", "the token is missing or invalid; open the URL that signonce printed");
+        }
+        try {
+            if (path.equals("/api/snapshot")) {
+                return createJson(200, openMonitor().takeSnapshot());
+            }
+            return path.startsWith(PAYMENTS_PATH)
+                    ? findPayment(path.substring(PAYMENTS_PATH.length()))
+                    : createError(404, "not_found", "the paths are /api/snapshot and /api/payments/SPEND_ID");
+        } catch (IOException | CallFailedException exception) {
+            return createError(503, "unavailable", String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private Response findPayment(String spendId) throws IOException {
+        if (!spendId.matches("[0-9a-fA-F]{64}")) {
+            return createError(400, "invalid_argument", "a spend ID is 64 hexadecimal digits");
+        }
+        if (!searchPermit.tryAcquire()) {
+            return createError(429, "overloaded", "another search is running; retry when it has ended");
+        }
+        try {
+            PaymentPath payment =
+                    openMonitor().findPayment(Hash.fromHex(spendId)).orElse(null);
+            return payment != null
+                    ? createJson(200, payment)
+                    : createError(
+                            404,
+                            "not_found",
+                            "the spend is not in the newest %d pages of sealed batches"
+                                    .formatted(LedgerReader.MAX_SEARCH_PAGES));
+        } finally {
+            searchPermit.release();
+        }
+    }
+
+    private static Response readResource(String name) throws IOException {
+        try (InputStream input = Objects.requireNonNull(ConsoleServer.class.getResourceAsStream(name), name)) {
+            String extension = name.substring(name.lastIndexOf('.') + 1);
+            return new Response(200, Objects.requireNonNull(CONTENT_TYPES.get(extension)), input.readAllBytes());
+        }
+    }
+
+    private static Response createError(int statusCode, String code, String message) {
+        return createJson(statusCode, Map.of("error", Map.of("code", code, "message", message)));
+    }
+
+    private static Response createJson(int statusCode, Object value) {
+        return new Response(
+                statusCode,
+                "application/json",
+                Json.getMapper().valueToTree(value).toString().getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,113 @@
+package org.signonce.cluster.console;
+
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.console.Snapshot.CommitteeView;
+import org.signonce.cluster.console.Snapshot.Health;
+import org.signonce.cluster.console.Snapshot.MemberView;
+import org.signonce.cluster.console.Snapshot.OperationView;
+import org.signonce.cluster.console.Snapshot.OperatorView;
+import org.signonce.cluster.console.Snapshot.ShardView;
+import org.signonce.guarantor.control.admin.OperationStatus;
+import org.signonce.guarantor.control.admin.OperatorStatus;
+import org.signonce.guarantor.control.admin.OperatorStatus.Shard;
+import org.signonce.guarantor.control.admin.OperatorStatus.ShardState;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.KeyRange;
+
+/** Derives the health of operators and committees from what their controllers report. */
+final class HealthRules {
+    private HealthRules() {}
+
+    static OperatorView describeOperator(String name, Poller.Result<OperatorStatus> result, boolean convicted) {
+        OperatorStatus status = result.value();
+        MemberView summary = describeMember(name, status, convicted, KeyRange.ALL);
+        if (status == null) {
+            return new OperatorView(name, summary.health(), summary.state(), result.error(), List.of(), List.of());
+        }
+        boolean lacksNode =
+                summary.health() == Health.OK && !status.nodes().stream().allMatch(node -> node.up());
+        return new OperatorView(
+                name,
+                lacksNode ? Health.DEGRADED : summary.health(),
+                lacksNode ? "node down" : summary.state(),
+                null,
+                status.shards().stream().map(HealthRules::describeShard).toList(),
+                status.operations().stream().map(HealthRules::describeOperation).toList());
+    }
+
+    /** An operator signs for {@code range} if it is not convicted and every shard in that range is serving. */
+    static MemberView describeMember(String name, @Nullable OperatorStatus status, boolean convicted, KeyRange range) {
+        if (convicted) {
+            return new MemberView(name, Health.FAILED, "convicted");
+        }
+        if (status == null) {
+            return new MemberView(name, Health.UNKNOWN, "no status");
+        }
+        List<ShardState> states = status.shards().stream()
+                .filter(shard -> shard.range().overlaps(range))
+                .map(Shard::state)
+                .toList();
+        if (states.contains(ShardState.CLOSED)) {
+            return new MemberView(name, Health.FAILED, "shard closed");
+        }
+        return states.isEmpty() || states.contains(ShardState.RECOVERING)
+                ? new MemberView(name, Health.DEGRADED, "recovering")
+                : new MemberView(name, Health.OK, "signing");
+    }
+
+    static KeyRange getKeyRange(Committee committee) {
+        return new KeyRange((long) committee.id() << Integer.SIZE, (committee.id() + 1L) << Integer.SIZE);
+    }
+
+    static CommitteeView describeCommittee(Committee committee, boolean retired, List<MemberView> members) {
+        long signingCount = countMembers(members, Health.OK);
+        Health health;
+        if (signingCount >= committee.threshold()) {
+            health = signingCount == committee.size() ? Health.OK : Health.DEGRADED;
+        } else {
+            // An operator whose controller does not answer may still sign.
+            boolean mayHaveQuorum = signingCount + countMembers(members, Health.UNKNOWN) >= committee.threshold();
+            health = mayHaveQuorum ? Health.UNKNOWN : Health.FAILED;
+        }
+        return new CommitteeView(committee.id(), committee.threshold(), signingCount, retired, health, members);
+    }
+
+    private static long countMembers(List<MemberView> members, Health health) {
+        return members.stream().filter(member -> member.health() == health).count();
+    }
+
+    private static ShardView describeShard(Shard shard) {
+        Health health = switch (shard.state()) {
+            case SERVING -> Health.OK;
+            case RECOVERING -> Health.DEGRADED;
+            case CLOSED -> Health.FAILED;
+        };
+        return new ShardView(
+                Long.toHexString(shard.range().start()),
+                shard.epoch(),
+                health,
+                shard.state().name().toLowerCase(Locale.ROOT),
+                shard.members(),
+                shard.locks(),
+                shard.votesPerSecond());
+    }
+
+    private static OperationView describeOperation(OperationStatus operation) {
+        Health health = switch (operation.state()) {
+            case ACTIVATED -> Health.OK;
+            case RUNNING -> Health.DEGRADED;
+            case FAILED -> Health.FAILED;
+        };
+        return new OperationView(
+                operation.id(),
+                operation.kind(),
+                operation.range().toString(),
+                health,
+                operation.state().name().toLowerCase(Locale.ROOT),
+                operation.detail(),
+                operation.copiedLocks(),
+                operation.pauseMillis());
+    }
+}
