@@ -105,7 +105,7 @@ paths:
     post:
       operationId: refundPayment
       summary: Pay part or all of a payment back
-      description: Needs the merchant's key. Requests with equal `id`, `refund_id` and `amount` take effect once.
+      description: Needs the merchant's key. Requests with equal `id` and `refund_id` take effect once, and must have equal `amount`.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:
@@ -277,7 +277,8 @@ components:
                      invalid_signature, invalid_lock_proof, lock_mismatch, range_out_of_bounds, unknown_committee,
                      insufficient_votes, conflict, lock_expired, unknown_lock, wrong_payee, wrong_amount,
                      wrong_payment_id, reversed, wrong_shard, proof_required, no_time_bound, quorum_unavailable,
-                     overloaded, unavailable, not_settled, refund_limit_exceeded, reversal_key_unregistered]
+                     overloaded, unavailable, not_settled, refund_limit_exceeded, reversal_key_unregistered,
+                     refund_id_reused]
             message: {type: string}
             param: {type: [string, "null"], description: The offending field or header.}
             retryable: {type: boolean}

@@ -24,6 +24,7 @@ const REFUSAL_CODES = [
   "not_settled",
   "refund_limit_exceeded",
   "reversal_key_unregistered",
+  "refund_id_reused",
 ] as const;
 
 export type RefusalCode = (typeof REFUSAL_CODES)[number];

@@ -178,7 +178,7 @@ export class Terminal {
     return this.#gateways.getPaymentStatus(this.#credential, spend, new Deadline(timeoutMillis));
   }
 
-  /** Needs the merchant's own API key. Refunds with equal `spend`, `refundId` and `amount` take effect once. */
+  /** Needs the merchant's own API key. Refunds with equal `spend` and `refundId` take effect once. */
   refund(refund: Refund, timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<SettlementOutcome> {
     return this.#gateways.refundPayment(this.#credential, refund, new Deadline(timeoutMillis));
   }

@@ -154,6 +154,7 @@ class ReversalTest {
         assertThat(refund(fixture.terminal, 1, 100).refusal()).isEqualTo(RefusalCode.UNAUTHENTICATED);
         assertThat(refund(apiKey, 1, 100).state()).isEqualTo(State.REFUNDED);
         assertThat(refund(apiKey, 1, 100).state()).isEqualTo(State.REFUNDED);
+        assertThat(refund(apiKey, 1, 50).refusal()).isEqualTo(RefusalCode.REFUND_ID_REUSED);
         assertThat(refund(apiKey, 2, PRICE - 99).refusal()).isEqualTo(RefusalCode.REFUND_LIMIT_EXCEEDED);
 
         fixture.runBatches(3);

@@ -82,6 +82,21 @@ class ReversalTest {
     }
 
     @Test
+    void refundNonceTakesEffectOnceForAnyAmountAndSigner() {
+        SigningKey reversalKey = ledger.keys.createKey();
+        ledger.awaitConfirmed(ledger.submit(new Operation.RegisterReversalKey(reversalKey.getPublicKey()), merchant)
+                .height());
+        ledger.submit(ledger.certify(fare));
+
+        assertThat(refundWithNonce(1, 100, merchant).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(refundWithNonce(1, 50, merchant).outcome()).isEqualTo(Outcome.REFUND_ID_REUSED);
+        assertThat(refundWithNonce(1, 100, reversalKey).outcome()).isEqualTo(Outcome.APPLIED);
+        ledger.awaitConfirmed(refundWithNonce(2, 50, merchant).height() + 1);
+
+        assertBalances(150, 130);
+    }
+
+    @Test
     void onlyThePayeeOrItsCurrentReversalKeyReverses() {
         SigningKey oldKey = ledger.keys.createKey();
         SigningKey newKey = ledger.keys.createKey();
@@ -118,6 +133,11 @@ class ReversalTest {
 
     private Decision refund(long amount) {
         return ledger.submit(new Operation.Refund(fare.spend(), amount), merchant);
+    }
+
+    private Decision refundWithNonce(long nonce, long amount, SigningKey signer) {
+        return ledger.submit(
+                SignedOperation.sign(ledger.keys.networkId, new Operation.Refund(fare.spend(), amount), nonce, signer));
     }
 
     private void assertBalances(long expectedOwnerBalance, long expectedMerchantBalance) {

@@ -31,7 +31,8 @@ public enum RefusalCode implements Encodable {
     UNAVAILABLE(20, true, "the node cannot serve the request now"),
     NOT_SETTLED(21, true, "the payment to refund has not credited its payee"),
     REFUND_LIMIT_EXCEEDED(22, false, "the refunds would exceed the payment's amount"),
-    REVERSAL_KEY_UNREGISTERED(23, true, "the merchant has not registered its acquirer's reversal key");
+    REVERSAL_KEY_UNREGISTERED(23, true, "the merchant has not registered its acquirer's reversal key"),
+    REFUND_ID_REUSED(24, false, "an earlier refund of this payment has the same ID and another amount");
 
     private static final @Nullable RefusalCode[] BY_ID = new RefusalCode[256];
 

@@ -107,6 +107,8 @@ class HttpApiTest {
         }
         post("/v1/payments/" + id + "/refunds", Map.of("refund_id", "second", "amount", 71))
                 .requireError(409, "refund_limit_exceeded", "amount");
+        post("/v1/payments/" + id + "/refunds", Map.of("refund_id", refund.get("refund_id"), "amount", 31))
+                .requireError(409, "refund_id_reused", "refund_id");
         assertThat(reversePayment(apiKey, signPayment(wallets.getFirst(), 5))
                         .requireSuccess()
                         .get("status")

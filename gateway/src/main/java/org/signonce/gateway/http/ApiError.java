@@ -49,11 +49,12 @@ record ApiError(
 
     static ApiError ofRefusal(RefusalCode refusal) {
         int status = switch (refusal) {
-            case NOT_SETTLED, REVERSAL_KEY_UNREGISTERED, REFUND_LIMIT_EXCEEDED -> 409;
+            case NOT_SETTLED, REVERSAL_KEY_UNREGISTERED, REFUND_LIMIT_EXCEEDED, REFUND_ID_REUSED -> 409;
             default -> refusal.isRetryable() ? 503 : 402;
         };
         String param = switch (refusal) {
             case WRONG_AMOUNT, REFUND_LIMIT_EXCEEDED -> "amount";
+            case REFUND_ID_REUSED -> "refund_id";
             case WRONG_PAYMENT_ID -> "payment_id";
             default -> refusal.isRetryable() ? null : "payment";
         };

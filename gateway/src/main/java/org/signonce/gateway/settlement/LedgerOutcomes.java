@@ -21,6 +21,7 @@ final class LedgerOutcomes {
             case UNAUTHORIZED -> SettlementOutcome.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED);
             case NOT_SETTLED -> SettlementOutcome.ofRefusal(RefusalCode.NOT_SETTLED);
             case LIMIT_EXCEEDED -> SettlementOutcome.ofRefusal(RefusalCode.REFUND_LIMIT_EXCEEDED);
+            case REFUND_ID_REUSED -> SettlementOutcome.ofRefusal(RefusalCode.REFUND_ID_REUSED);
             case UNKNOWN_LOCK -> SettlementOutcome.ofRefusal(RefusalCode.UNKNOWN_LOCK);
             case UNKNOWN_COMMITTEE -> SettlementOutcome.ofRefusal(RefusalCode.UNKNOWN_COMMITTEE);
             case LOCK_MISMATCH -> SettlementOutcome.ofRefusal(RefusalCode.LOCK_MISMATCH);

@@ -41,7 +41,7 @@ final class OperationRunner {
         reclaims = data.reclaims();
         bonds = data.bonds();
         registry = data.registry();
-        reversals = new Reversals(data.spends(), registry, batch);
+        reversals = new Reversals(parameters.networkId(), data.spends(), historyIndex, registry, batch);
     }
 
     long getIssuedTotal() {

@@ -19,7 +19,8 @@ public final class HistoryIndex {
         OPERATION(1),
         CLOSED_LOCK(2),
         SPEND_NOTE(3),
-        EVIDENCE(4);
+        EVIDENCE(4),
+        REFUND(5);
 
         private final int id;
 

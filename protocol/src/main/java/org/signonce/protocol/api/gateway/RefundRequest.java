@@ -10,7 +10,7 @@ import org.signonce.protocol.codec.Encodable;
  * Pays part or all of a settled payment back to its owner's account.
  *
  * @param credential the merchant's own credential
- * @param refundId chosen by the merchant; requests with equal spend, ID and amount take effect once
+ * @param refundId chosen by the merchant; it takes effect once per spend, and is refused with another amount
  */
 public record RefundRequest(GatewayCredential credential, Spend spend, long refundId, long amount)
         implements Encodable {

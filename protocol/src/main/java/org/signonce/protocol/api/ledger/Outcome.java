@@ -51,7 +51,9 @@ public enum Outcome implements Encodable {
     IRREVERSIBLE(47),
     /** The operator is convicted, or belongs to a committee that is not retired. */
     BOND_FROZEN(48),
-    INVALID_EVIDENCE(49);
+    INVALID_EVIDENCE(49),
+    /** An earlier refund of the spend has the same nonce and another amount. */
+    REFUND_ID_REUSED(50);
 
     private static final int FIRST_REFUSAL_ID = 32;
     private static final List<Outcome> VALUES = List.of(values());
