@@ -173,7 +173,7 @@ paths:
                   merchant: {$ref: "#/components/schemas/Hex"}
                   balance: {type: integer, format: int64, description: Includes unconfirmed batches.}
                   refund_debt: {type: integer, format: int64, description: Refunds that later credits will pay.}
-                  reversal_key_registered: {type: boolean}
+                  reversal_key_registered: {type: boolean, description: Whether the account's reversal key is this acquirer's.}
                   sealed_height: {type: integer, format: int64}
                   confirmed_height: {type: integer, format: int64}
                   confirmed_time: {type: string, format: date-time, description: The ledger time of that batch.}

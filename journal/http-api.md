@@ -52,6 +52,7 @@ run on the gateway's event loop, so HTTP will reach that limit earlier.
 ## Retries
 
 Guarantors remember the identity of a spend only for a while, after which a retry of a settled payment is a `conflict`. The API
-therefore asks the ledger after that refusal, which costs accepted payments nothing. It cannot notice a recent payment that is
-submitted again after its reversal, nor a `refund_id` that is reused with another amount: the first needs the ledger on the
-payment path, and the second a change to the identity of ledger operations. The guide states both.
+therefore asks the ledger after that refusal, which costs accepted payments nothing. The first version accepted a recent payment
+that was submitted again after its reversal, and paid a `refund_id` again if the amount differed. The ledger now identifies a
+refund by spend and nonce. Refusing every reversed payment would need the ledger on the payment path, so each gateway
+refuses only those whose reversal it took, from a bounded set in memory. The guide states that limit.

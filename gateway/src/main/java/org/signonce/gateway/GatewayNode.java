@@ -18,6 +18,7 @@ import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.payment.RecentReversals;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
 import org.signonce.gateway.settlement.SettlementService;
@@ -96,10 +97,18 @@ public final class GatewayNode implements Node {
         CertificateStore certificates = new CertificateStore(directory, certificateOutbox, receiver.getTimeBound());
         SpendCompleter completer =
                 new SpendCompleter(environment, networkId, receiver, ledger, certificates, completionOutbox, admission);
+        RecentReversals reversals = new RecentReversals();
         PaymentService payments =
-                new PaymentService(environment, config, authorizer, admission, receiver, certificates);
+                new PaymentService(environment, config, authorizer, admission, receiver, certificates, reversals);
         SettlementService settlements = new SettlementService(
-                environment, networkId, authorizer, secrets.reversalKey(), ledger, completer, admission::isCongested);
+                environment,
+                networkId,
+                authorizer,
+                secrets.reversalKey(),
+                ledger,
+                completer,
+                reversals,
+                admission::isCongested);
         components = new Components(
                 receiver, admission, certificateOutbox, completionOutbox, certificates, payments, settlements);
 

@@ -65,6 +65,7 @@ final class GatewayFixture {
     final List<SimulatedMachine> gatewayMachines = new ArrayList<>();
     final List<SimulatedMachine> ledgerMachines = new ArrayList<>();
     final GatewayNode[] gateways = new GatewayNode[3];
+    final AcquirerSecrets secrets;
     final TokenAuthority tokens;
     final SigningKey merchant;
     final GatewayCredential terminal;
@@ -72,7 +73,6 @@ final class GatewayFixture {
     final LedgerClient ledger;
 
     private final GatewayConfig config;
-    private final AcquirerSecrets secrets;
 
     /** A lock, and the offset of its next payment. */
     final class Payer {
@@ -277,9 +277,12 @@ final class GatewayFixture {
         return awaitResult(callback -> ledger.getSpendStatus(payment.spend(), callback));
     }
 
+    AccountStatus getAccount(SigningKey account) {
+        return awaitResult(callback -> ledger.getAccount(account.getPublicKey(), callback));
+    }
+
     long getBalance(SigningKey account) {
-        AccountStatus status = awaitResult(callback -> ledger.getAccount(account.getPublicKey(), callback));
-        return status.balance();
+        return getAccount(account).balance();
     }
 
     void setBehaviour(ScriptedGuarantor.Behaviour behaviour, int... operatorIndexes) {

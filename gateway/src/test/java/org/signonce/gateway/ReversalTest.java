@@ -21,6 +21,7 @@ import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcome.State;
 import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -63,6 +64,36 @@ class ReversalTest {
         assertThat(fixture.getBalance(fixture.merchant)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void paymentIsRefusedAfterItsReversal(boolean isSettled) {
+        if (isSettled) {
+            assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+            fixture.runBatches(2);
+        }
+        assertThat(reverse(fixture.terminal).isReversed()).isTrue();
+
+        assertThat(fixture.submitPayment(payment).refusal()).isEqualTo(RefusalCode.REVERSED);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void reversalWaitsUntilTheMerchantRegistersThisAcquirersKey() {
+        PublicKey acquirerKey = fixture.secrets.reversalKey().getPublicKey();
+        registerReversalKey(fixture.keys.createKey().getPublicKey());
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+        assertThat(isReversalKeyRegistered()).isFalse();
+        assertThat(reverse(fixture.terminal).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+
+        registerReversalKey(acquirerKey);
+
+        assertThat(isReversalKeyRegistered()).isTrue();
+        assertThat(reverse(fixture.terminal).state()).isEqualTo(State.REFUND_DUE);
+        fixture.runBatches(3);
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
     @Test
     void onlyTheNamedTerminalOrItsMerchantMayReverse() {
         PublicKey merchant = fixture.merchant.getPublicKey();
@@ -76,6 +107,7 @@ class ReversalTest {
         assertThat(reverse(otherMerchant).refusal()).isEqualTo(RefusalCode.WRONG_PAYEE);
         assertThat(getStatus(otherMerchant).refusal()).isEqualTo(RefusalCode.WRONG_PAYEE);
         assertThat(fixture.getSpendStatus(payment).reversal()).isNull();
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     @Test
@@ -171,6 +203,15 @@ class ReversalTest {
         assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.RECEIVED);
         fixture.runBatches(2);
         assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.CONFIRMED);
+    }
+
+    private void registerReversalKey(PublicKey key) {
+        fixture.submitOperation(new Operation.RegisterReversalKey(key), fixture.merchant);
+        fixture.runBatches(2);
+    }
+
+    private boolean isReversalKeyRegistered() {
+        return fixture.gateways[0].getSettlementService().isReversalKeyRegistered(fixture.getAccount(fixture.merchant));
     }
 
     private SettlementOutcome reverse(GatewayCredential credential) {

@@ -107,7 +107,7 @@ final class AccountHandlers {
                 merchant,
                 account.balance(),
                 account.refundDebt(),
-                account.reversalKey() != null,
+                settlements.isReversalKeyRegistered(account),
                 progress.getSealedHeight(),
                 progress.confirmedHeight(),
                 SettlementReport.formatBatchTime(parameters, progress.confirmedHeight()),

@@ -36,6 +36,7 @@ public final class PaymentService {
     private final AdmissionControl admission;
     private final Receiver receiver;
     private final CertificateStore certificates;
+    private final RecentReversals reversals;
     private final PaymentMetrics metrics;
     private final AttemptTable attempts = new AttemptTable();
     private final Map<Integer, PaymentBatcher> batchersByCommittee = new HashMap<>();
@@ -47,13 +48,15 @@ public final class PaymentService {
             Authorizer authorizer,
             AdmissionControl admission,
             Receiver receiver,
-            CertificateStore certificates) {
+            CertificateStore certificates,
+            RecentReversals reversals) {
         this.environment = environment;
         this.config = config;
         this.authorizer = authorizer;
         this.admission = admission;
         this.receiver = receiver;
         this.certificates = certificates;
+        this.reversals = reversals;
         this.metrics = new PaymentMetrics(environment.getMetrics());
     }
 
@@ -66,6 +69,9 @@ public final class PaymentService {
     public void submitPayment(long connectionId, PaymentRequest request, PaymentListener listener) {
         long nowMillis = environment.getMonotonicMillis();
         RefusalCode refusal = authorizer.checkPayment(request);
+        if (refusal == null && reversals.contains(request.payment().spend())) {
+            refusal = RefusalCode.REVERSED;
+        }
         if (refusal == null) {
             PaymentAttempt running = attempts.findAttempt(request, nowMillis);
             refusal = running == null

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
+import org.signonce.gateway.payment.RecentReversals;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
@@ -18,6 +19,7 @@ import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.NetworkId;
@@ -43,6 +45,7 @@ public final class SettlementService {
     private final SigningKey reversalKey;
     private final LedgerClient ledger;
     private final SpendCompleter completer;
+    private final RecentReversals reversals;
     private final BooleanSupplier isCongested;
     private final FairShareLimiter<PublicKey> orderLimiter = new FairShareLimiter<>();
     private final FairShareLimiter<PublicKey> queryLimiter = new FairShareLimiter<>();
@@ -61,6 +64,7 @@ public final class SettlementService {
             SigningKey reversalKey,
             LedgerClient ledger,
             SpendCompleter completer,
+            RecentReversals reversals,
             BooleanSupplier isCongested) {
         this.environment = environment;
         this.networkId = networkId;
@@ -68,6 +72,7 @@ public final class SettlementService {
         this.reversalKey = reversalKey;
         this.ledger = ledger;
         this.completer = completer;
+        this.reversals = reversals;
         this.isCongested = isCongested;
     }
 
@@ -100,6 +105,11 @@ public final class SettlementService {
                 admitted.stream().map(StatusRequest::spend).toList(),
                 result -> onAnswered.accept(translateResult(result, admitted.size(), LedgerOutcomes::fromStatus)));
         serveRequests(requests, StatusRequest::credential, check, queryLimiter, work, callback);
+    }
+
+    /** Returns whether this gateway can reverse and refund the payments to {@code account}. */
+    public boolean isReversalKeyRegistered(AccountStatus account) {
+        return reversalKey.getPublicKey().equals(account.reversalKey());
     }
 
     private <Q> void serveRequests(
@@ -136,6 +146,8 @@ public final class SettlementService {
     }
 
     private void submitReversals(List<ReversalRequest> requests, Consumer<List<SettlementOutcome>> callback) {
+        // The ledger may apply a reversal whose receipt is lost, so it counts from its submission.
+        requests.forEach(request -> reversals.add(request.signedSpend().spend()));
         Function<ReversalRequest, SignedOperation> signer = request ->
                 signOperation(new Operation.Reverse(request.signedSpend().spend()), 0);
         submitOperations(requests, signer, outcomes -> {
