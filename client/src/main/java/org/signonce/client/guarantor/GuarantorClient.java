@@ -10,6 +10,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
+import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -34,8 +35,20 @@ public final class GuarantorClient {
         directory.operators().forEach(this::addOperator);
     }
 
-    /** Adds an operator that joined after the directory was read. A known operator is left unchanged. */
-    public void addOperator(NetworkDirectory.Operator operator) {
+    /**
+     * Trusts and adds an operator that joined after genesis. A known operator keeps its routing table.
+     *
+     * @throws IllegalArgumentException if the record has a malformed address or certificate
+     */
+    public void addJoinedOperator(OperatorRecord operator) {
+        List<Endpoint> seeds = operator.seedAddresses().stream()
+                .map(address -> Endpoint.of(operator.organization(), address))
+                .toList();
+        environment.getNetwork().trustOrganization(operator.organization(), operator.caCertificate());
+        addOperator(new NetworkDirectory.Operator(operator.organization(), operator.key(), seeds));
+    }
+
+    private void addOperator(NetworkDirectory.Operator operator) {
         routers.computeIfAbsent(operator.key(), _ -> new OperatorRouter(environment, operator));
     }
 

@@ -22,7 +22,6 @@ import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.metrics.Metrics;
-import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Turns payments into certificates, trusting no guarantor: it verifies the lock proofs, the owner's signature and every
@@ -225,11 +224,7 @@ public final class Receiver {
     }
 
     private void addOperator(OperatorRecord operator) {
-        environment.getNetwork().trustOrganization(operator.organization(), operator.caCertificate());
-        List<Endpoint> seeds = operator.seedAddresses().stream()
-                .map(address -> Endpoint.of(operator.organization(), address))
-                .toList();
-        guarantors.addOperator(new NetworkDirectory.Operator(operator.organization(), operator.key(), seeds));
+        guarantors.addJoinedOperator(operator);
         guarantors.prefetch(operator.key());
     }
 }

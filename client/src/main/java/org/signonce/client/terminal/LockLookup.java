@@ -14,7 +14,7 @@ import org.signonce.runtime.rpc.CallResult;
 
 /**
  * Fetches the lock proofs of a reversal from the ledger. The log leaves them out, because they are four fifths
- * of a payment, but a gateway needs them to complete a reversed spend and so return the shopper's money early.
+ * of a payment. A gateway fetches those that are still missing, at the cost of its own time and ledger quota.
  */
 final class LockLookup {
     private final LedgerClient ledger;

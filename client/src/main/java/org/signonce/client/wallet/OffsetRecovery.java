@@ -19,7 +19,6 @@ import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Finds how far a lock that the wallet did not create is signed. It takes the second-highest offset that the lock's
@@ -51,11 +50,7 @@ final class OffsetRecovery {
     void addOperators(Registry registry) {
         for (OperatorRecord operator : registry.joinedOperators()) {
             try {
-                List<Endpoint> seeds = operator.seedAddresses().stream()
-                        .map(address -> Endpoint.of(operator.organization(), address))
-                        .toList();
-                environment.getNetwork().trustOrganization(operator.organization(), operator.caCertificate());
-                guarantors.addOperator(new NetworkDirectory.Operator(operator.organization(), operator.key(), seeds));
+                guarantors.addJoinedOperator(operator);
             } catch (IllegalArgumentException _) {
                 // An operator with a malformed registration counts as unreachable.
             }

@@ -1,10 +1,7 @@
 package org.signonce.gateway.http;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -69,17 +66,8 @@ final class HttpServer {
                 .getMetrics()
                 .registerGauge("signonce_gateway_http_connections", "Open HTTP connections.", this::getConnectionCount);
         closeExpiredConnections();
-        return new ServerBootstrap()
-                .group(environment.getEventLoopGroup())
-                .channelFactory(NettyChannels::createServerChannel)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        acceptConnection(channel, tlsContext);
-                    }
-                })
-                .bind(address);
+        return NettyChannels.bindServer(
+                environment.getEventLoopGroup(), address, channel -> acceptConnection(channel, tlsContext));
     }
 
     Router getRouter() {

@@ -108,7 +108,7 @@ public final class Outbox {
         store.release(entry);
     }
 
-    /** Returns whether there is room for a new record and a peer to store its copy. */
+    /** Returns whether there is capacity for a new record and a peer to store its copy. */
     public boolean isWritable() {
         return store.hasCapacity() && replicator.isAvailable();
     }

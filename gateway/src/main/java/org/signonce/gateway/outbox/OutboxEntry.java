@@ -2,7 +2,7 @@ package org.signonce.gateway.outbox;
 
 import org.jspecify.annotations.Nullable;
 
-/** The in-memory index of one unfinished record. Its payload is on disk, and in memory while the cache has room. */
+/** The in-memory index of one unfinished record. Its payload is on disk, and in memory while the cache has capacity. */
 public final class OutboxEntry {
     final long position;
     final long incarnation;

@@ -11,7 +11,7 @@ import org.signonce.runtime.rpc.Responder;
 
 /**
  * The response to one batch of payments. It is sent when all are decided, or a short time after the first is, so a slow
- * payment holds its neighbours back for that time at most.
+ * payment delays the others for that time at most.
  */
 final class PaymentBatchReply {
     private final Environment environment;

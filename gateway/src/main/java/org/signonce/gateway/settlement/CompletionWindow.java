@@ -31,7 +31,7 @@ final class CompletionWindow {
         this.onSlotReleased = onSlotReleased;
     }
 
-    boolean hasRoom() {
+    boolean hasCapacity() {
         return bytesInFlight < limitBytes;
     }
 

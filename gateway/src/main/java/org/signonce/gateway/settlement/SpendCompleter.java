@@ -126,7 +126,7 @@ public final class SpendCompleter implements Outbox.Processor {
         }
 
         private void startTasks() {
-            while (!isPaused && !(newTasks.isEmpty() && retryTasks.isEmpty()) && window.hasRoom()) {
+            while (!isPaused && !(newTasks.isEmpty() && retryTasks.isEmpty()) && window.hasCapacity()) {
                 if (!certificates.isWritable()) {
                     pause();
                     return;

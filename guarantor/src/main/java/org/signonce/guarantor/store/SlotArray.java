@@ -22,7 +22,7 @@ final class SlotArray {
 
     private static final int STRIDE = 6;
     private static final long FREE_PARTITION_KEY = -1;
-    /** Room for 1, 2, 4, 8, 12 and 16 records, so that a growing value moves five times and not with each record. */
+    /** Capacity for 1, 2, 4, 8, 12 and 16 records, so that a growing value moves five times and not with each record. */
     private static final int[] SMALL_CAPACITIES = {0, 48, 96, 176, 320, 480, 640};
 
     private static final int LARGE_ALIGNMENT_BYTES = 256;

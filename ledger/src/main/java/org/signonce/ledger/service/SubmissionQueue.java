@@ -7,11 +7,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the backlog, and restores the arrival order of submissions that are verified in parallel. The end of a batch takes its place in the same
- * order, so a certificate that arrived before it precedes that batch's reclaims at any backlog.
+ * Bounds the backlog, and restores the arrival order of submissions that are verified in parallel. The end of a batch has
+ * a position in the same order, so a certificate that arrived before it precedes that batch's reclaims at any
+ * backlog.
  */
 public final class SubmissionQueue {
-    /** One connection may fill this fraction of the backlog, which leaves room for the others. */
+    /** One connection may fill this fraction of the backlog, which leaves capacity for the others. */
     private static final int CONNECTION_SHARE_DIVISOR = 4;
 
     /** A request costs about as much as this many bytes, however small it is. */
@@ -34,7 +35,7 @@ public final class SubmissionQueue {
         return backlogBytes;
     }
 
-    /** Reserves room for a submission, and returns the task that frees it, or null if there is no room. */
+    /** Reserves capacity for a submission, and returns the task that frees it, or null if the backlog is full. */
     @Nullable
     Runnable tryReserve(long connectionId, int sizeBytes) {
         if (backlogBytes >= maxBacklogBytes

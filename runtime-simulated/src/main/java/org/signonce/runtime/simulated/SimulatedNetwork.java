@@ -22,13 +22,14 @@ public final class SimulatedNetwork {
     /** Returned by a delay rule to drop a message. */
     private static final Duration DROP = Duration.ofNanos(-1);
 
+    private static final DelayRange LINK_DELAY = DelayRange.ofMicros(100, 1000);
+
     private record Link(Endpoint source, Endpoint destination) {}
 
     private final Simulation simulation;
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
     private final List<Function<Message, Duration>> rules = new ArrayList<>();
-    private DelayRange delay = DelayRange.ofMicros(100, 1000);
     private DelayRange reorderDelay = DelayRange.ofMillis(1, 100);
     private double lossProbability;
     private double duplicateProbability;
@@ -37,10 +38,6 @@ public final class SimulatedNetwork {
 
     SimulatedNetwork(Simulation simulation) {
         this.simulation = simulation;
-    }
-
-    public void setDelay(DelayRange delay) {
-        this.delay = delay;
     }
 
     public void setLossProbability(double lossProbability) {
@@ -126,7 +123,7 @@ public final class SimulatedNetwork {
             return;
         }
         long nowNanos = simulation.getNowNanos();
-        long delayNanos = lastArrivalNanos.merge(link, nowNanos + delay.drawNanos(random), Math::max) - nowNanos;
+        long delayNanos = lastArrivalNanos.merge(link, nowNanos + LINK_DELAY.drawNanos(random), Math::max) - nowNanos;
         simulation.scheduleNanos(delayNanos + extraNanos, onArrival);
         if (random.nextDouble() < duplicateProbability) {
             simulation.scheduleNanos(delayNanos + extraNanos + reorderDelay.drawNanos(random), onArrival);

@@ -1,10 +1,7 @@
 package org.signonce.runtime.production;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
@@ -38,17 +35,8 @@ final class RpcServer {
 
     ChannelFuture bind(InetSocketAddress address) throws SSLException {
         SslContext tlsContext = tlsContexts.createServerContext();
-        return new ServerBootstrap()
-                .group(eventLoop.getGroup())
-                .channelFactory(NettyChannels::createServerChannel)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        acceptConnection(channel, tlsContext);
-                    }
-                })
-                .bind(address);
+        return NettyChannels.bindServer(
+                eventLoop.getGroup(), address, channel -> acceptConnection(channel, tlsContext));
     }
 
     private void acceptConnection(Channel channel, SslContext tlsContext) {

@@ -5,7 +5,6 @@ import org.signonce.protocol.PartitionKey;
 
 /** One of {@code count} load generator processes. Each owns an equal contiguous range of partition keys. */
 public record WorkerShare(int index, int count) {
-    public static final WorkerShare WHOLE = new WorkerShare(0, 1);
     private static final int MAX_COUNT = 4_096;
 
     public WorkerShare {
