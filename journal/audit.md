@@ -1,0 +1,52 @@
+# Attacks and the audit
+
+The promises are listed in docs/guarantees.md. They were checked in two ways by someone who wrote no server code: by
+reading the servers, and by recording clients under faults and giving the record to the history checker.
+
+## Can the check fail?
+
+A run with one copy of each shard, and one node restored from a 2 s old disk, is outside the fault model and must break
+P1. Honest traffic saw nothing: 1,488 of 1,488 payments succeeded. The conflict probes found 133 double signatures.
+
+## Found by reading
+
+| Finding | Consequence | Result |
+|---|---|---|
+| Host names were resolved on the pool that verifies signatures, and an operator's routing table may name any host | One dishonest operator could stall every payment of a gateway | Fixed: a resolver queue per organization |
+| Anonymous connections shared one limit with replication traffic | A connection flood locked out an operator's own nodes | Fixed: separate quotas. One client can still use up the anonymous ones. |
+| A wallet reported a transfer as refused after an earlier attempt had ended as pending | "Refused", yet the money moved | Fixed: only a first and only attempt can be refused |
+| A raced spend with one operator dead was retried until the fallback time | Races filled the completion outbox, and then every honest reversal failed | Fixed: abandoned after 9 minutes |
+| Watchtowers forgot votes after 15 s even with free memory | No evidence for certificates 21 s apart while the ledger stalled | Fixed: votes stay until memory is needed |
+| A gateway accepts for a merchant that has no reversal key | That merchant keeps the money of a pending tap | Documented, not enforced |
+
+Suspected and found safe: a rolled-back Ratis voter can lead the same term twice, but only if that term committed
+nothing, and Ratis takes no client write before a term's first entry commits. A payment without a lock proof would
+bypass the height check of a reopened shard, but such a shard demands the proof. Log segments are renamed before their
+directory is synced, but recovery syncs the directory first.
+
+## Found by running
+
+With one slow and one silent operator and only 20 races a second, a failed tap's money took up to 10 batches to return.
+Raced spends waited for the silent operator and shrank the gateway's completion window to three entries. Fixed: a slot
+ends at k answers, and retries have the lower priority.
+
+Five workloads with random parameters (2-of-3 and 3-of-4, overlapping committees, 1 to 3 ledger partitions,
+confirmation depth 1 to 4, link delay and loss, every attack, 25 to 41 faults each) had no violation and nothing
+unsettled. One left 243 of 23,639 failed taps stranded until the fallback time. Its ledger was down for most of a minute
+and each wallet paid about once a second. The likely cause, not confirmed: guarantors keep a spend's ID only for 60 s or
+16 later spends, and refuse the completion after that.
+
+## Runs on a shared machine
+
+Other work ran on the same 32 cores, so these latencies and success ratios are only indications. No run had a violation
+or an unsettled payment.
+
+| Workload | Commit | Success | Notes |
+|---|---|---|---|
+| `fallback` | 6ff9d82 | 1.0 | 100,480 reclaims; all 4,923 taps inside the margin refused; 483 withheld certificates settled and 60 refused after the reclaim |
+| `equivocation` | earlier | 0.9976 | 2,400 double certificates, each with its evidence within 604 ms, with one watchtower dead for 30 s |
+| `races` | earlier | 0.017 | Load average 120 |
+| `races` | 6ff9d82 | 1.0 | 66,044 races; p50 25 ms, p99 55 ms |
+| `races` without its `cheating` section | 6ff9d82 | 0.994 | p50 18 ms; p99 26 to 48 ms per 10 s, and one stall that raised the total to 101 ms |
+| `chaos` | 6ff9d82 | 0.795 | The machine was frozen for 20 s. Apart from that, a paused gateway together with a slow disk cost 3 s of traffic, refused as overloaded. |
+| `overload` at 40,000/s | 6ff9d82 | 0.089 | Just after that freeze. Goodput fell to 727/s, and success was 0.62 at 20,000/s afterwards; 67,283 failed taps were still stranded at the end. |
