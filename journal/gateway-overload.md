@@ -36,3 +36,27 @@ A fixed share per merchant does not work with 14,000 merchants of which one may 
 threshold of shared-memory switches: a client is admitted while it holds less than eight times the unused part of the
 limit. It needs one counter per active client and no configuration. With a merchant flooding at three times capacity,
 another at a tenth of capacity had every payment accepted.
+
+## On a real cluster: the target is missed
+
+The simulation has no cost for a refusal at the gateway or the terminal, and that was the wrong guess. On an otherwise
+idle 32-core VM, which also ran the load generator, with a 300 ms timeout (one run each):
+
+| Version | Before the overload | Offered | Accepted within 300 ms | Success in the next 5 s, and after |
+|---|---|---|---|---|
+| ed7cb96 | 40,300/s | 180,000/s | 157/s | 0.89, 0.99 |
+| 1ceca05, aligned tiers | 45,900/s | 150,000/s | 3,200/s (about 11,000/s at any latency) | 0.96, 0.99 |
+
+Between them, four loops were closed together, so their separate gains are unknown:
+
+- Terminals refuse taps themselves while their gateway refuses, so those need no intent, reversal or completion.
+- A terminal resent up to 1,024 reversals every 20 ms as long as one succeeded. Its window now shrinks with each refusal.
+- Terminals earn hedges only from fast payments. A hedged payment reaches a gateway that rarely talks to its shard.
+- The gateway's own hedge delay may follow latency up to 150 ms.
+
+That is 7% of capacity, not 90%. The accepted payments had a median of 365 ms from their scheduled time, although the
+gateway limits its part to about 210 ms. The probable cause is that the generator's threads, which sign every offered tap
+and also run the terminals, fall behind and take the servers' cores. This was not confirmed. The next step is to run the
+generator on other machines, and to lower the allowed latency if that is not enough.
+
+`OverloadTest` now runs at a capacity of 200/s, to be quick.

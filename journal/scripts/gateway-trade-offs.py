@@ -13,7 +13,6 @@ RAMP = [(40_000, 8), (55_000, 8), (70_000, 8), (180_000, 12), (20_000, 5), (20_0
 FAULTY_OPERATORS = [{"operator": 0, "behavior": "slow", "delay_millis": 150}, {"operator": 1, "behavior": "silent"}]
 OVERLOAD = [(50_000, 10), (150_000, 12), (25_000, 5), (25_000, 8)]
 ALIGNED = {"shards_per_committee": 3, "ledger_partitions": 3}
-TWO_GROUPS = {"gateway_groups": 2, "shards_per_committee": 6, "ledger_partitions": 3}
 JVM_TUNING = "-XX:FreqInlineSize=120 -XX:InlineSmallCode=1000 -Xms1g -Xmn512m"
 
 # Name: phases as (rate, seconds), gateway settings, operators, and optionally topology keys and JVM options.
@@ -28,10 +27,7 @@ CASES = {
     "low-unbatched": (LOW_LOAD, {"max_batch_size": 1}, []),
     "ramp": (RAMP, {}, []),
     "50k": ([(50_000, 20)], {}, []),
-    "50k-aligned": ([(50_000, 20)], {}, [], ALIGNED),
     "50k-aligned-jvm": ([(50_000, 20)], {}, [], ALIGNED, JVM_TUNING),
-    "80k-aligned-jvm": ([(80_000, 20)], {"batch_interval_micros": 20_000}, [], ALIGNED, JVM_TUNING),
-    "80k-two-groups-jvm": ([(80_000, 20)], {"batch_interval_micros": 20_000}, [], TWO_GROUPS, JVM_TUNING),
     "overload": (OVERLOAD, {}, [], ALIGNED, JVM_TUNING),
 }
 

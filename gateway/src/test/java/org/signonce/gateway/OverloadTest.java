@@ -17,14 +17,14 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 
-/** Open-loop load in virtual time, against guarantors that can vote for 500 payments per second each. The
+/** Open-loop load in virtual time, against guarantors that can vote for 200 payments per second each. The
  * lower bound of the limit is scaled down with that capacity. */
 class OverloadTest {
-    private static final int CAPACITY_PER_SECOND = 500;
+    private static final int CAPACITY_PER_SECOND = 200;
     private static final int TICKS_PER_SECOND = 250;
 
-    private final GatewayFixture fixture =
-            new GatewayFixture(41, Map.of("ask_all_guarantors", true, "min_payments_in_flight", 64));
+    private final GatewayFixture fixture = new GatewayFixture(
+            41, Map.of("ask_all_guarantors", true, "min_payments_in_flight", 24, "batch_interval_micros", 5_000));
     private final List<Payer> payers =
             Stream.generate(fixture::createPayer).limit(16).toList();
 
@@ -106,7 +106,7 @@ class OverloadTest {
             guarantor.serviceTime = Duration.ZERO;
             guarantor.requestTime = Duration.ofMillis(8);
         }
-        Source source = new Source(fixture.terminal, true, 1_000);
+        Source source = new Source(fixture.terminal, true, 250);
 
         runLoad(3, source);
 
@@ -117,7 +117,7 @@ class OverloadTest {
     @Test
     void temporaryDelayAboveTheTargetRefusesNothing() {
         fixture.guarantors.forEach(guarantor -> guarantor.serviceTime = Duration.ZERO);
-        Source source = new Source(fixture.terminal, true, 1_000);
+        Source source = new Source(fixture.terminal, true, 500);
         runLoad(1, source);
         fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(140));
 
