@@ -21,7 +21,7 @@ The figures are from `OverloadTest`, in virtual time: guarantors that vote for 5
 | 6. No feedback on latency: limit = recent peak throughput times an allowed latency of 160 ms | 3,992 of 4,000 under overload; 1,651 of 2,000 with the delay |
 | 7. Allow 180 ms | 1,996 of 2,000 |
 | 8. Batches that grow under load (see gateway-batching.md), and a fixed cost per entry in the completion window | 2,000 of 2,000 and 3,000 of 3,000 |
-| 9. The chaos workload, again on a saturated machine | With latency near 200 ms the limit decayed to 64 and refused payments that would have met 300 ms. The allowed latency became 210 ms and the floor 256 |
+| 9. The chaos workload, again on a saturated machine | With latency near 200 ms the limit decayed to 64 and refused payments that would have met 300 ms. The allowed latency became 210 ms and the floor 256. A later run still refused taps during short stalls at 5,200/s, so the floor is 1,024 |
 
 The wrong guess in steps 1 to 4 was that high latency means a long queue. It may also mean a slow link, a cold JVM or a
 starved machine, and then a lower limit only loses payments. The limit that shipped still decays when latency stays above

@@ -38,7 +38,7 @@ public record GatewayConfig(
         int takeoverDelayMillis,
         long maxOutboxBytes) {
     public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(512, 10_000, 40, false, 20, 150, 256, 16_384, 100, 0, 0, 1_000, 16L << 30);
+            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 100, 0, 0, 1_000, 16L << 30);
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);
