@@ -40,8 +40,16 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
     public int handleParseException(ParameterException exception, String[] arguments) {
         CommandLine commandLine = exception.getCommandLine();
         boolean json = isJsonRequested(List.of(arguments));
-        printFailure(createFailure(ExitCode.USAGE, "invalid_argument", exception), commandLine, json);
+        // picocli starts the messages of argument groups with a prefix of its own.
+        String message = String.valueOf(exception.getMessage()).replaceFirst("^Error: ", "");
+        printFailure(new CommandException(ExitCode.USAGE, "invalid_argument", message), commandLine, json);
         if (!json) {
+            if (!commandLine.getSubcommands().isEmpty()) {
+                commandLine
+                        .getErr()
+                        .println("Commands: "
+                                + String.join(", ", commandLine.getSubcommands().keySet()));
+            }
             UnmatchedArgumentException.printSuggestions(exception, commandLine.getErr());
             commandLine
                     .getErr()

@@ -54,7 +54,9 @@ public final class Ledger implements AutoCloseable {
             throw new CallFailedException(
                     ErrorCode.FAILED_PRECONDITION,
                     "the ledger refused %s: %s"
-                            .formatted(operation, decision.outcome().getExternalName()));
+                            .formatted(
+                                    operation.getClass().getSimpleName(),
+                                    decision.outcome().getExternalName()));
         }
         return decision;
     }

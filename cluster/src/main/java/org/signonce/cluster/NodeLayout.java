@@ -4,11 +4,13 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.signonce.protocol.Arguments;
 
 /** Names the nodes of a topology and assigns their addresses. */
 public final class NodeLayout {
     public static final int DEFAULT_FIRST_PORT = 7100;
     public static final String LOOPBACK_HOST = "127.0.0.1";
+    private static final int MAX_PORT = 65_535;
 
     private NodeLayout() {}
 
@@ -81,6 +83,7 @@ public final class NodeLayout {
                 port = usedPort + NodeSpec.PORT_COUNT;
             }
         }
+        Arguments.requireInRange("first port of a node on " + host, port, 1, MAX_PORT - NodeSpec.PORT_COUNT + 1);
         return port;
     }
 

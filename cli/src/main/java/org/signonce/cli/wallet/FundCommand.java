@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Ledger;
 import org.signonce.client.Wallet;
+import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.SigningKey;
 import picocli.CommandLine.Command;
@@ -45,7 +46,13 @@ final class FundCommand extends WalletSubcommand {
                         .formatted(Math.ceilDiv(readNetwork().parameters().batchIntervalMillis(), 1000)));
                 wallet.awaitPendingFunds(getConfirmationTimeout());
             }
-            printBalance(wallet.getBalance());
+            Balance balance = wallet.getBalance();
+            if (committeeId != null
+                    && balance.locks().stream().noneMatch(lock -> committeeId.equals(lock.committeeId()))) {
+                output.printProgress("Committee %d is unknown, retired or unhealthy, so the lock uses another"
+                        .formatted(committeeId));
+            }
+            printBalance(balance);
         }
     }
 

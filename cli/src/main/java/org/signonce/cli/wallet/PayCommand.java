@@ -14,9 +14,11 @@ import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
+import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
@@ -35,7 +37,7 @@ final class PayCommand extends WalletSubcommand {
     private record Paid(Hash spendId, long amount, PublicKey merchant, long latencyMillis, long spendable) {}
 
     private static final class Price {
-        @Option(names = "--amount", paramLabel = "N", description = "The price.")
+        @Option(names = "--amount", paramLabel = "N", description = "The price, in minor units: 280 for 2.80.")
         long amount;
 
         @Option(
@@ -60,6 +62,8 @@ final class PayCommand extends WalletSubcommand {
 
     @Override
     void execute() throws IOException {
+        // Terminal.submit checks this too, but only after the wallet has signed.
+        Arguments.requireInRange("--timeout-ms", timeoutMillis, 1, PaymentRequest.MAX_TIMEOUT_MILLIS);
         NetworkDirectory network = readNetwork();
         try (Wallet wallet = openWallet()) {
             if (price.invoiceHex == null) {

@@ -13,7 +13,7 @@ final class SignCommand extends WalletSubcommand {
     @Option(names = "--merchant", paramLabel = "KEY", required = true, description = "The merchant's public key.")
     private String merchantHex;
 
-    @Option(names = "--amount", paramLabel = "N", required = true, description = "The price.")
+    @Option(names = "--amount", paramLabel = "N", required = true, description = "The price, in minor units.")
     private long amount;
 
     @Option(

@@ -98,7 +98,18 @@ abstract class WalletSubcommand implements Callable<Integer> {
         if (!Files.exists(linkFile)) {
             throw new IllegalArgumentException("the wallet does not belong to a local cluster; " + remedy);
         }
-        return Deployment.load(Path.of(AtomicFiles.readPublic(linkFile).strip()));
+        Deployment deployment =
+                Deployment.load(Path.of(AtomicFiles.readPublic(linkFile).strip()));
+        if (!deployment
+                .readNetworkDirectory()
+                .parameters()
+                .networkId()
+                .equals(readNetwork().parameters().networkId())) {
+            throw new IllegalArgumentException(
+                    "wallet %s belongs to a deleted cluster, not to the one now in %s; delete the wallet and create another"
+                            .formatted(directory, deployment.directory()));
+        }
+        return deployment;
     }
 
     /** Returns a timeout that covers the confirmation of a batch several times. */

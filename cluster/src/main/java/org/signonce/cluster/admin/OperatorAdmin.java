@@ -89,6 +89,9 @@ public final class OperatorAdmin implements AutoCloseable {
             }
             if (status != null) {
                 reportOperations(status);
+            } else {
+                reportProgress("Waiting up to %d s for a leader of %s; check that its nodes are running"
+                        .formatted(timeout.toSeconds(), organization));
             }
             Thread.sleep(POLL_INTERVAL);
         }
@@ -227,12 +230,16 @@ public final class OperatorAdmin implements AutoCloseable {
                                 operation.range(),
                                 operation.detail(),
                                 roundCount(operation.copiedLocks()));
-                if (!line.equals(lastProgress)) {
-                    lastProgress = line;
-                    progress.accept(line);
-                }
+                reportProgress(line);
                 return;
             }
+        }
+    }
+
+    private void reportProgress(String line) {
+        if (!line.equals(lastProgress)) {
+            lastProgress = line;
+            progress.accept(line);
         }
     }
 

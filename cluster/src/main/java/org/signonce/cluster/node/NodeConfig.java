@@ -59,8 +59,8 @@ public record NodeConfig(
     }
 
     static <T> T requireKey(String key, @Nullable T value) {
-        if (value == null) {
-            throw new IllegalArgumentException("the required key \"%s\" is missing".formatted(key));
+        if (value == null || value.equals("")) {
+            throw new IllegalArgumentException("the required key \"%s\" is missing or empty".formatted(key));
         }
         return value;
     }

@@ -2,7 +2,10 @@ package org.signonce.runtime.config;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -26,11 +29,13 @@ public final class AtomicFiles {
         write(path, content, "rw-------");
     }
 
+    /** Reads UTF-8 text, without the byte order mark that some editors write. */
     public static String readPublic(Path path) {
         try {
-            return Files.readString(path);
+            String text = Files.readString(path);
+            return text.startsWith("\uFEFF") ? text.substring(1) : text;
         } catch (IOException exception) {
-            throw new ConfigException("cannot read %s: %s".formatted(path, exception), exception);
+            throw createReadException(path, exception);
         }
     }
 
@@ -45,7 +50,7 @@ public final class AtomicFiles {
                         null);
             }
         } catch (IOException exception) {
-            throw new ConfigException("cannot read %s: %s".formatted(path, exception), exception);
+            throw createReadException(path, exception);
         }
         return readPublic(path);
     }
@@ -65,6 +70,16 @@ public final class AtomicFiles {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    private static ConfigException createReadException(Path path, IOException exception) {
+        String reason = switch (exception) {
+            case NoSuchFileException _ -> "file not found";
+            case AccessDeniedException _ -> "permission denied";
+            case CharacterCodingException _ -> "the encoding must be UTF-8";
+            default -> exception.toString();
+        };
+        return new ConfigException("cannot read %s: %s".formatted(path, reason), exception);
     }
 
     private static void write(Path path, String content, String permissions) {

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.crypto.Hash;
@@ -55,6 +56,10 @@ public final class Json {
             .addModule(createTextModule(NetworkId.class, NetworkId::fromHex))
             .addModule(createTextModule(Path.class, Path::of))
             .build();
+
+    /** The end of a Jackson message that names a mapper feature, which the author of a file cannot enable. */
+    private static final Pattern MAPPER_ADVICE =
+            Pattern.compile("(: enable `| \\(but (could|might) if | \\(not recognized as one).*");
 
     /** Keeps derived getters of a record, which could not be read back, out of its JSON form. */
     private static final class ComponentsOnlyNaming extends DefaultAccessorNamingStrategy.Provider {
@@ -131,7 +136,7 @@ public final class Json {
             String line = exception.getLocation() == null
                     ? ""
                     : ":" + exception.getLocation().getLineNr();
-            throw new ConfigException(sourceName + line + ": " + exception.getOriginalMessage(), exception);
+            throw new ConfigException(sourceName + line + ": " + getUserMessage(exception), exception);
         }
     }
 
@@ -148,7 +153,7 @@ public final class Json {
 
     private static String describeError(JsonProcessingException exception) {
         if (!(exception instanceof JsonMappingException mappingException)) {
-            return exception.getOriginalMessage();
+            return getUserMessage(exception);
         }
         String key = mappingException.getPath().stream()
                 .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
@@ -171,7 +176,11 @@ public final class Json {
                                     + listKeys(failure.getType().getRawClass())
                             : failure.getCause().getMessage());
         }
-        return location + exception.getOriginalMessage();
+        return location + getUserMessage(exception);
+    }
+
+    private static String getUserMessage(JsonProcessingException exception) {
+        return MAPPER_ADVICE.matcher(exception.getOriginalMessage()).replaceFirst("");
     }
 
     private static List<String> listKeys(Class<?> type) {

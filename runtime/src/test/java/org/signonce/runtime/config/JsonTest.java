@@ -57,12 +57,14 @@ class JsonTest {
             {"peers": [], "peers": []}                 | Duplicate field
             {"peers": []} {}                           | Trailing token
             {}                                         | a required key is missing
+            {"peers": NaN}                             | Non-standard token 'NaN'
             null                                       | expected a JSON value
             """)
     void shouldNameWhatIsInvalid(String text, String expectedMessage) {
         assertThatThrownBy(() -> Json.parse("node.json", text, Config.class))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageStartingWith("node.json")
-                .hasMessageContaining(expectedMessage);
+                .hasMessageContaining(expectedMessage)
+                .hasMessageNotContaining("enable");
     }
 }
