@@ -23,8 +23,11 @@ const payment = await wallet.pay(invoice);
 // The first payments of a new cluster are slower than the default timeout of 300 ms.
 const outcome = await terminal.submit(invoice, payment, { timeoutMillis: 20_000, includeCertificate: true });
 console.log(`${outcome.kind}, spendable: ${wallet.getBalance().spendable}`);
-if (outcome.kind === "accepted")
-  console.log(`valid certificate: ${verifyCertificate(network, outcome.certificate).valid}`);
+if (outcome.kind === "accepted") {
+  // network.json lists only the genesis committees, and the lock may use a later one.
+  const { committees } = await wallet.ledger.getRegistry();
+  console.log(`valid certificate: ${verifyCertificate({ ...network, committees }, outcome.certificate).valid}`);
+}
 
 await terminal.awaitReversals();
 await Promise.all([wallet.close(), terminal.close()]);
