@@ -26,6 +26,7 @@ registered instead of mixing in the 3.2.1 jar.
 | Reads are linearizable | The default read option answers from whoever believes that it leads | A read is a log entry. Reads happen only around reconfigurations |
 | A new peer ID is a new voter | Messages are dispatched by group, not by addressee, so a node with a new disk answers for its predecessor | The transport rejects a message for another peer ID |
 | A paused node recovers | A pause of 60 s closes the server, and a removed peer closes itself | The threshold is raised, and a closed server is restarted |
+| Any three voters can elect a leader | A candidate that has committed entries ignores the vote of a peer with an empty log | Safe. A voter with an empty log counts as a lost disk, so with the leader also down there is no leader until it returns. A test that rolled a voter back to an empty disk hung on this |
 | A torn tail is truncated | A checksum error fails the start by default | `WARN_AND_RETURN`. With the default, the test that tears every voter's last entry never gets a leader |
 
 The added fsyncs come from reading the source. The tests here keep the page cache, so they cannot show that one is missing.

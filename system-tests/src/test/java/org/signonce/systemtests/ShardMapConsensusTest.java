@@ -70,9 +70,13 @@ class ShardMapConsensusTest {
     @Test
     void voterThatIsRolledBackWhileTheOthersRunCatchesUp() throws Exception {
         try (var group = new ShardMapGroup(directory, 4)) {
-            group.startNodes(1, 2, 3);
+            // The backup must hold a log entry, because Ratis treats a voter with an empty log as a lost disk.
+            group.startNodes(0, 1, 2);
             group.commitUpdates(1);
+            group.stopNodes(0);
             group.backUpDisk(0);
+            group.startNodes(3);
+            group.commitUpdates(1);
             group.startNodes(0);
             long version = group.commitUpdates(3);
             waitUntil(
