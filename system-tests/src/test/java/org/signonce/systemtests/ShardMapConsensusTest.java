@@ -70,13 +70,8 @@ class ShardMapConsensusTest {
     @Test
     void voterThatIsRolledBackWhileTheOthersRunCatchesUp() throws Exception {
         try (var group = new ShardMapGroup(directory, 4)) {
-            // The backup must hold a log entry, because Ratis treats a voter with an empty log as a lost disk.
-            group.startNodes(0, 1, 2);
-            group.commitUpdates(1);
-            group.stopNodes(0);
+            writeEveryLogAndStopNodeZero(group);
             group.backUpDisk(0);
-            group.startNodes(3);
-            group.commitUpdates(1);
             group.startNodes(0);
             long version = group.commitUpdates(3);
             waitUntil(
@@ -94,7 +89,8 @@ class ShardMapConsensusTest {
     @Test
     void everyDiskCanBeReplacedInTurnUnderANewPeerId() throws Exception {
         try (var group = new ShardMapGroup(directory, 4)) {
-            group.startNodes(0, 1, 2, 3);
+            writeEveryLogAndStopNodeZero(group);
+            group.startNodes(0);
             long version = group.commitUpdates(2 * ShardMapGroup.SNAPSHOT_INTERVAL_ENTRIES);
 
             for (int index = 0; index < 4; index++) {
@@ -142,6 +138,15 @@ class ShardMapConsensusTest {
 
             assertThat(group.readMap().version()).isEqualTo(version + 1);
         }
+    }
+
+    /** Ratis treats a voter with an empty log as a lost disk, so a test that fails a voter first fills all four. */
+    private static void writeEveryLogAndStopNodeZero(ShardMapGroup group) throws Exception {
+        group.startNodes(0, 1, 2);
+        group.commitUpdates(1);
+        group.stopNodes(0, 1, 2);
+        group.startNodes(1, 2, 3);
+        group.commitUpdates(1);
     }
 
     /** Returns the version of an update that only the voters after n1 still hold. All nodes are stopped. */
