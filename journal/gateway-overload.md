@@ -37,7 +37,7 @@ threshold of shared-memory switches: a client is admitted while it holds less th
 limit. It needs one counter per active client and no configuration. With a merchant flooding at three times capacity,
 another at a tenth of capacity had every payment accepted.
 
-## On a real cluster: the target is missed
+## On a real cluster
 
 The simulation has no cost for a refusal at the gateway or the terminal, and that was the wrong guess. On an otherwise
 idle 32-core VM, which also ran the load generator, with a 300 ms timeout (one run each):
@@ -54,9 +54,25 @@ Between them, four loops were closed together, so their separate gains are unkno
 - Terminals earn hedges only from fast payments. A hedged payment reaches a gateway that rarely talks to its shard.
 - The gateway's own hedge delay may follow latency up to 150 ms.
 
-That is 7% of capacity, not 90%. The accepted payments had a median of 365 ms from their scheduled time, although the
-gateway limits its part to about 210 ms. The probable cause is that the generator's threads, which sign every offered tap
-and also run the terminals, fall behind and take the servers' cores. This was not confirmed. The next step is to run the
-generator on other machines, and to lower the allowed latency if that is not enough.
+That was still 7% of capacity. The counters of a third run showed why: 1.7 million taps timed out, and that first throttle
+reacted only to refusals. The queues were in sockets and in the terminals, where no gateway sees them.
+
+The throttle that shipped limits a host's undecided taps by the latency that the terminal itself sees, and counts
+timeouts. The terminal also refuses before it issues an invoice, so a refused tap is never signed. `workloads/overload.json`
+on a shared 32-core machine (`verify_us` 59), one run, with retries, status queries and a flooding terminal:
+
+| Phase | Accepted within 300 ms | Success | p50 / p99 ms |
+|---|---|---|---|
+| 30,000/s | 27,600/s | 0.896 | 57 / 240 |
+| 90,000/s | 55,900/s | 0.551 | 136 / 240 |
+| 15,000/s, first 5 s | 16,500/s | 0.998 | 29 / 90 |
+| 15,000/s | 15,000/s | 1.000 | 25 / 52 |
+
+Reversals fell from 2.06 million in the third run to 52,000. The failures of the first phase were in its first 8 s, when
+the JVMs were probably still compiling. Goodput under overload exceeds the 30,000/s that meets 0.999, because batches are
+larger. So the offered 90,000/s is three times that capacity, but only 1.6 times the highest throughput.
+
+Most of the excess is now refused by cooperating terminals. The gateway's own admission control, alone against clients
+that ignore it, holds in simulation and did **not** hold on real processes at 150,000/s.
 
 `OverloadTest` now runs at a capacity of 200/s, to be quick.

@@ -2,61 +2,60 @@ package org.signonce.client.terminal;
 
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
-import org.signonce.runtime.Environment;
 
 /**
- * Refuses taps locally while their gateway refuses for overload, so that only a little more is sent than it serves. A
- * tap that is sent and refused costs an intent, a reversal and a completion; one refused here costs nothing. See
- * journal/gateway-overload.md.
+ * Limits a host's undecided taps while many of them fail for overload or time out. A tap that is sent and fails costs an
+ * intent, a reversal and a completion; one refused here costs nothing. The limit follows the latency that the terminal
+ * sees, so it also bounds the queues that no gateway can measure. See journal/gateway-overload.md.
  */
 final class OverloadThrottle {
-    /** How many taps are sent for each one that is served. The excess discovers spare capacity. */
-    private static final double SEND_FACTOR = 1.05;
-    /** Keeps a few refusals from throttling a terminal with little traffic. */
-    private static final double TOLERATED_REFUSALS = 16;
+    private static final long TARGET_LATENCY_MILLIS = 150;
+    private static final int MIN_LIMIT = 16;
+    /** Throttling starts when this share of roughly the last 200 taps has failed. */
+    private static final double MAX_FAILURE_RATIO = 0.25;
 
-    private static final long HALF_LIFE_MILLIS = 250;
-    /** Throttling ends when the gateway has refused nothing for this long. */
-    private static final long OVERLOAD_MEMORY_MILLIS = 500;
+    private static final double FAILURE_GAIN = 0.005;
+    /** Throttling ends when the limit has refused nothing for this long. */
+    private static final long QUIET_MILLIS = 1_000;
 
-    private final Environment environment;
-    private double tapCount;
-    private double servedCount;
-    private long lastDecayMillis;
-    private long overloadedUntilMillis = Long.MIN_VALUE;
+    /** What one tap adds to the limit. The limit settles where a third of the taps are slower than the target. */
+    private static final double IDLE_STEP = 0.25;
 
-    OverloadThrottle(Environment environment) {
-        this.environment = environment;
-        this.lastDecayMillis = environment.getMonotonicMillis();
-    }
+    private static final double FAST_STEP = 0.05;
+    private static final double SLOW_STEP = -0.1;
+    private static final double FAILURE_STEP = -0.6;
 
-    /** Returns whether to send a tap. If so, the caller passes its outcome to {@link #recordOutcome}. */
-    boolean tryAdmit() {
-        if (environment.getMonotonicMillis() >= overloadedUntilMillis
-                || environment.getRandom().nextDouble() * tapCount < SEND_FACTOR * servedCount + TOLERATED_REFUSALS) {
+    private double failureRatio;
+    private double limit;
+    private long throttledUntilMillis = Long.MIN_VALUE;
+
+    /** Returns whether another tap may join {@code undecidedCount} others. */
+    boolean tryAdmit(long nowMillis, int undecidedCount) {
+        if (nowMillis >= throttledUntilMillis || undecidedCount < limit) {
             return true;
         }
-        countTap();
+        throttledUntilMillis = nowMillis + QUIET_MILLIS;
         return false;
     }
 
-    void recordOutcome(PaymentOutcome outcome) {
-        countTap();
-        if (outcome.refusal() == RefusalCode.OVERLOADED) {
-            overloadedUntilMillis = environment.getMonotonicMillis() + OVERLOAD_MEMORY_MILLIS;
-        } else {
-            servedCount++;
+    void recordOutcome(long nowMillis, PaymentOutcome outcome, long latencyMillis, int undecidedCount) {
+        boolean isFailure =
+                outcome.refusal() == RefusalCode.OVERLOADED || outcome.status() == PaymentOutcome.Status.TIMED_OUT;
+        failureRatio += FAILURE_GAIN * ((isFailure ? 1 : 0) - failureRatio);
+        if (isFailure && failureRatio > MAX_FAILURE_RATIO) {
+            limit = nowMillis >= throttledUntilMillis ? undecidedCount : Math.min(limit, undecidedCount + MIN_LIMIT);
+            throttledUntilMillis = nowMillis + QUIET_MILLIS;
         }
+        limit = Math.max(MIN_LIMIT, limit + getStep(isFailure, latencyMillis, undecidedCount));
     }
 
-    private void countTap() {
-        long nowMillis = environment.getMonotonicMillis();
-        if (nowMillis > lastDecayMillis) {
-            double factor = StrictMath.pow(0.5, (double) (nowMillis - lastDecayMillis) / HALF_LIFE_MILLIS);
-            tapCount *= factor;
-            servedCount *= factor;
-            lastDecayMillis = nowMillis;
+    private double getStep(boolean isFailure, long latencyMillis, int undecidedCount) {
+        if (isFailure || latencyMillis > TARGET_LATENCY_MILLIS) {
+            return isFailure ? FAILURE_STEP : SLOW_STEP;
         }
-        tapCount++;
+        if (2 * undecidedCount < limit) {
+            return 0;
+        }
+        return 2 * latencyMillis < TARGET_LATENCY_MILLIS ? IDLE_STEP : FAST_STEP;
     }
 }

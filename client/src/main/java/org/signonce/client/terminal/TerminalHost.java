@@ -1,9 +1,7 @@
 package org.signonce.client.terminal;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
@@ -44,7 +42,7 @@ public final class TerminalHost {
     private final PaymentDispatcher dispatcher;
     private final IntentLog intents;
     private final ReversalQueue reversals;
-    private final Map<Endpoint, OverloadThrottle> throttlesByGateway = new HashMap<>();
+    private final OverloadThrottle throttle = new OverloadThrottle();
     private int undecidedTapCount;
     private int pendingReversalCount;
 
@@ -80,6 +78,16 @@ public final class TerminalHost {
         router.probeAll(callback);
     }
 
+    /**
+     * Returns false if a tap submitted now would be refused as overloaded. Ask before {@link #beginTap}, so that no wallet
+     * signs a spend that is then not sent.
+     */
+    public boolean hasCapacity() {
+        return undecidedTapCount < MAX_UNDECIDED_TAPS
+                && pendingReversalCount < config.maxPendingReversals()
+                && throttle.tryAdmit(environment.getMonotonicMillis(), undecidedTapCount);
+    }
+
     /** Issues an invoice with a fresh payment ID. The host keeps no state for it, so an unused tap costs nothing. */
     public Tap beginTap(GatewayCredential terminal, long amount) {
         PaymentId paymentId = PaymentId.createRandom(terminal.terminalId(), environment.getRandom());
@@ -91,15 +99,13 @@ public final class TerminalHost {
         Arguments.requireInRange("timeout in milliseconds", timeout.toMillis(), 1, PaymentRequest.MAX_TIMEOUT_MILLIS);
         RefusalCode mismatch = tap.checkSpend(payment.spend());
         tap.consumed = true;
-        if (mismatch != null
-                || undecidedTapCount >= MAX_UNDECIDED_TAPS
-                || pendingReversalCount >= config.maxPendingReversals()
-                || !getThrottle(payment).tryAdmit()) {
+        if (mismatch != null || !hasCapacity()) {
             RefusalCode refusal = mismatch != null ? mismatch : RefusalCode.OVERLOADED;
             environment.execute(() -> callback.accept(new TapResult(TapResult.Status.REFUSED, refusal, false)));
             return;
         }
         var attempt = new Tap.Attempt(payment, environment.getMonotonicMillis() + timeout.toMillis(), callback);
+        attempt.startMillis = environment.getMonotonicMillis();
         tap.attempt = attempt;
         undecidedTapCount++;
         attempt.intentId = intents.openIntent(payment.signedSpend(), () -> sendPayment(tap, attempt));
@@ -175,7 +181,8 @@ public final class TerminalHost {
     private void decideTap(Tap tap, Tap.Attempt attempt, PaymentOutcome outcome) {
         tap.attempt = null;
         undecidedTapCount--;
-        getThrottle(attempt.payment).recordOutcome(outcome);
+        long nowMillis = environment.getMonotonicMillis();
+        throttle.recordOutcome(nowMillis, outcome, nowMillis - attempt.startMillis, undecidedTapCount);
         if (outcome.isAccepted()) {
             intents.closeIntent(attempt.intentId, () -> attempt.callback.accept(TapResult.ACCEPTED));
         } else if (outcome.refusal() != null) {
@@ -183,11 +190,6 @@ public final class TerminalHost {
         } else {
             failTap(tap, attempt, TapResult.TIMED_OUT);
         }
-    }
-
-    private OverloadThrottle getThrottle(Payment payment) {
-        return throttlesByGateway.computeIfAbsent(
-                router.selectGateway(payment.spend().partitionKey(), 0), _ -> new OverloadThrottle(environment));
     }
 
     /** Needs no log write: an intent that is open at a restart is reversed. */

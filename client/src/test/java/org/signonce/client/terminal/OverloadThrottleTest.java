@@ -2,55 +2,71 @@ package org.signonce.client.terminal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
-import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.runtime.simulated.Simulation;
 
-/** Offers taps once per millisecond of virtual time to a gateway that serves a fixed number and refuses the rest. */
+/** Offers taps to a queue that serves ten per millisecond and never refuses, so that overload shows only as timeouts. */
 class OverloadThrottleTest {
-    private final Simulation simulation = new Simulation(1, new NetworkId(Hash.ZERO));
-    private final OverloadThrottle throttle =
-            new OverloadThrottle(simulation.addClientMachine("terminal").boot());
+    private static final int CAPACITY_PER_MILLI = 10;
+    private static final int BASE_LATENCY_MILLIS = 30;
+    private static final int TIMEOUT_MILLIS = 300;
+
+    private final OverloadThrottle throttle = new OverloadThrottle();
+    private final ArrayDeque<Long> undecidedStartTimes = new ArrayDeque<>();
+    /** Taps that timed out and still occupy the queue. */
+    private int abandonedCount;
+
+    private long nowMillis;
 
     @Test
-    void sendsLittleMoreThanTheGatewayServesAndRecovers() {
-        assertThat(countSentTaps(10, 10)).isEqualTo(10_000);
-        countSentTaps(30, 10);
+    void goodputHoldsAtThreeTimesCapacityAndServiceRecovers() {
+        countAcceptedTaps(3 * CAPACITY_PER_MILLI, 2_000);
 
-        assertThat(countSentTaps(30, 10)).isBetween(10_000, 11_000);
+        assertThat(countAcceptedTaps(3 * CAPACITY_PER_MILLI, 5_000)).isGreaterThan(5_000 * CAPACITY_PER_MILLI * 9 / 10);
 
-        countSentTaps(5, 10);
-        assertThat(countSentTaps(5, 10)).isEqualTo(5_000);
+        countAcceptedTaps(CAPACITY_PER_MILLI / 2, 1_000);
+        assertThat(countAcceptedTaps(CAPACITY_PER_MILLI / 2, 1_000)).isEqualTo(1_000 * CAPACITY_PER_MILLI / 2);
     }
 
     @Test
-    void aFewRefusalsThrottleNothing() {
-        for (int count = 0; count < 10; count++) {
-            assertThat(throttle.tryAdmit()).isTrue();
-            throttle.recordOutcome(PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
+    void aFewFailuresThrottleNothing() {
+        for (int count = 0; count < 50; count++) {
+            throttle.recordOutcome(nowMillis, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), 1, 0);
         }
+
+        assertThat(throttle.tryAdmit(nowMillis, 10_000)).isTrue();
     }
 
-    /** Runs for one second. Unused capacity carries over for 100 ms, as the gateway's queue allows. */
-    private int countSentTaps(int offeredPerMilli, int capacityPerMilli) {
-        int sentCount = 0;
-        int credit = 0;
-        for (int millis = 0; millis < 1_000; millis++) {
-            credit = Math.min(credit + capacityPerMilli, 100 * capacityPerMilli);
+    private int countAcceptedTaps(int offeredPerMilli, int durationMillis) {
+        int acceptedCount = 0;
+        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
             for (int count = 0; count < offeredPerMilli; count++) {
-                if (throttle.tryAdmit()) {
-                    sentCount++;
-                    throttle.recordOutcome(
-                            credit > 0 ? PaymentOutcome.ACCEPTED : PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
-                    credit = Math.max(0, credit - 1);
+                if (throttle.tryAdmit(nowMillis, undecidedStartTimes.size())) {
+                    undecidedStartTimes.addLast(nowMillis);
                 }
             }
-            simulation.runFor(Duration.ofMillis(1));
+            for (int count = 0; count < CAPACITY_PER_MILLI; count++) {
+                if (abandonedCount > 0) {
+                    abandonedCount--;
+                } else if (tryDecideOldest(BASE_LATENCY_MILLIS, PaymentOutcome.ACCEPTED)) {
+                    acceptedCount++;
+                }
+            }
+            while (tryDecideOldest(TIMEOUT_MILLIS, PaymentOutcome.TIMED_OUT)) {
+                abandonedCount++;
+            }
         }
-        return sentCount;
+        return acceptedCount;
+    }
+
+    private boolean tryDecideOldest(int minAgeMillis, PaymentOutcome outcome) {
+        if (undecidedStartTimes.isEmpty() || nowMillis - undecidedStartTimes.getFirst() < minAgeMillis) {
+            return false;
+        }
+        long latencyMillis = nowMillis - undecidedStartTimes.removeFirst();
+        throttle.recordOutcome(nowMillis, outcome, latencyMillis, undecidedStartTimes.size());
+        return true;
     }
 }

@@ -221,7 +221,7 @@ class TerminalHostTest {
 
     @Test
     void keepsAcceptingWithALargeReversalBacklogAndDrainsItAfterwards() {
-        gateways.paymentOutcome = PaymentOutcome.TIMED_OUT;
+        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.QUORUM_UNAVAILABLE);
         gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.UNAVAILABLE);
         machine.setSegmentBytes(1 << 20);
         restartAfterPowerLoss();

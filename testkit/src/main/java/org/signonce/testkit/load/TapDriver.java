@@ -80,6 +80,10 @@ final class TapDriver implements TerminalObserver {
             startTransfer(purchase, scheduledNanos, timeout);
             return;
         }
+        if (!terminals.hasCapacity()) {
+            refuseBeforeInvoice(purchase, scheduledNanos);
+            return;
+        }
         GatewayCredential credential = getCredential(purchase);
         Tap tap = terminals.beginTap(credential, purchase.amount());
         Payment payment = signPayment(
@@ -124,6 +128,15 @@ final class TapDriver implements TerminalObserver {
         } else {
             counters.increment("refused_reversals");
         }
+    }
+
+    /** An overloaded terminal issues no invoice, so nothing is signed. The attempt counts as refused. */
+    private void refuseBeforeInvoice(Purchase purchase, long scheduledNanos) {
+        openAttemptCount--;
+        lane.recorder().getStatistics(scheduledNanos).recordAttempt();
+        recordResult(scheduledNanos, false, RefusalCode.OVERLOADED);
+        counters.increment("taps_refused_by_terminal");
+        scheduleRetry(lane.shoppers().drawRetry(purchase));
     }
 
     private void finishTap(Purchase purchase, Payment payment, TapResult result) {
