@@ -39,3 +39,19 @@ violation, but its success ratio was only about 0.99 between faults, with a medi
 The full run changed four things at once, so their separate gains are not known: `target_latency_millis` 150,
 `min_payments_in_flight` 2,048, a terminal hedge delay of 150 ms, and two cores per guarantor. Whether one-core guarantors
 suffice with the first three was not measured.
+
+The median fell to 87 ms and the success ratio rose to 0.99992. The same machines then carried 240,000/s with the same
+latency and 24% less CPU per transfer, because batches are formed by time and so doubled in size.
+
+## What remains
+
+- **Completing reversed taps after an outage is too slow.** After the 32 s loss of a site, 36% of the failed taps came
+  back later than two batches and 4% not before the run ended. A 3-committee rehearsal showed the same. The cause was
+  not isolated. The candidates are the completion backlog, the drain (which cannot see a remote gateway's queue), and
+  hot wallets whose oldest unvoted gaps the guarantors close.
+- **p99 is 150 ms between sites.** It was the same at half the rate, so it is not queueing. A tap makes three round
+  trips of up to 30 ms (terminal, guarantors, outbox peer), waits for two batch timers and four fsyncs in sequence, and
+  for the hedge delay when a guarantor is late.
+- **A site's loss stops every committee that has two operators there and one more faulty.** Five operators in three
+  sites leave no slack; five sites would.
+- The machine faults of the full run began 115 s into the measured interval, because the fault plan was started late.
