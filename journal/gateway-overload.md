@@ -75,4 +75,7 @@ larger. So the offered 90,000/s is three times that capacity, but only 1.6 times
 Most of the excess is now refused by cooperating terminals. The gateway's own admission control, alone against clients
 that ignore it, holds in simulation and did **not** hold on real processes at 150,000/s.
 
+With this throttle, `workloads/chaos.json` at 5,200/s had a success ratio of 0.99999 (one run, 41 faults). Its warm-up,
+which is not measured, had about 13,600 refusals for overload.
+
 `OverloadTest` now runs at a capacity of 200/s, to be quick.
