@@ -50,3 +50,39 @@ or an unsettled payment.
 | `races` without its `cheating` section | 6ff9d82 | 0.994 | p50 18 ms; p99 26 to 48 ms per 10 s, and one stall that raised the total to 101 ms |
 | `chaos` | 6ff9d82 | 0.795 | The machine was frozen for 20 s. Apart from that, a paused gateway together with a slow disk cost 3 s of traffic, refused as overloaded. |
 | `overload` at 40,000/s | 6ff9d82 | 0.089 | Just after that freeze. Goodput fell to 727/s, and success was 0.62 at 20,000/s afterwards; 67,283 failed taps were still stranded at the end. |
+| `equivocation` | 6ff9d82 | 1.0 | 2,401 double certificates; evidence within 348 ms |
+
+## Runs on a machine of their own
+
+Commit 5f8ce23, 32 virtual cores, one run each, no violation and nothing unsettled. The host was oversubscribed, so the
+table gives the time that the virtual cores waited for it.
+
+| Workload | Success | p50, p99 | Median p99 of a second | CPU time, wait |
+|---|---|---|---|---|
+| `chaos` | 0.665 | 31 ms, 1,073 ms | 75 ms | 3,198 s, 1,779 s |
+| `races` | 0.9983 | 41 ms, 138 ms | 65 ms | 2,187 s, 273 s |
+| `races` without its `cheating` section | 1.0 | 23 ms, 50 ms | 36 ms | 1,502 s, 56 s |
+
+The gateways refused 220,244 payments of the `chaos` run as overloaded. The floor of their limit was then raised, and
+terminals got a throttle.
+
+**The target that races raise the honest p99 by at most 1.2 times is missed:** the factor was 2.8, or 1.8 for the median
+second. The cause was not profiled. CPU per honest transfer rose from 871 to 1,482 µs; each race adds direct vote
+requests, at least one tap, and usually a reversal and an attempted completion.
+
+## The repeat after the last fixes
+
+Shared machine, one run each, no violation and nothing unsettled.
+
+| Workload | Commit | Success | Notes |
+|---|---|---|---|
+| `chaos` | 5fba903 | 1.0 | 778,118 payments, p99 69 ms; 41 faults, 26 reconfigurations, 276,789 probes |
+| `races` | 5fba903 | 0.991 | 66,037 races; p99 199 ms at load average 48 |
+| `equivocation` | 4d3c495 | 0.973 | Load average 41; 2,401 double certificates, evidence within 1,349 ms |
+| `fallback` | 4d3c495 | 1.0 | 100,496 reclaims |
+
+`overload` was not repeated here; see [gateway-overload.md](gateway-overload.md).
+
+Two runs of `races` left 134 and 51 failed honest taps stranded until the fallback time, without any fault. The likely
+cause, not confirmed: the busiest wallet pays hundreds of times a second, so it reaches a guarantor's bound of 4,096
+exact records per lock within seconds, and beyond 32 gaps the oldest gap is closed.
