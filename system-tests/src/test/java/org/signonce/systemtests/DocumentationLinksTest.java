@@ -1,0 +1,56 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Checks the relative links of the README and of the pages under {@code docs}. */
+class DocumentationLinksTest {
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?![a-z]+:)([^)\\s]+)\\)");
+    private static final Pattern HEADING = Pattern.compile("^#+ (.+)$", Pattern.MULTILINE);
+    private static final Pattern CODE_BLOCK = Pattern.compile("```.*?```", Pattern.DOTALL);
+
+    static List<Path> listPages() throws IOException {
+        try (Stream<Path> files = Files.walk(Path.of("..", "docs"))) {
+            return Stream.concat(
+                            Stream.of(Path.of("..", "README.md")),
+                            files.filter(file -> file.toString().endsWith(".md"))
+                                    .sorted())
+                    .toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listPages")
+    void everyLinkNamesAnExistingFileAndHeading(Path page) throws IOException {
+        for (String link : findMatches(RELATIVE_LINK, page)) {
+            String[] pathAndAnchor = link.split("#", 2);
+            Path target = pathAndAnchor[0].isEmpty() ? page : page.resolveSibling(pathAndAnchor[0]);
+            assertThat(target).as("link %s in %s", link, page).exists();
+            if (pathAndAnchor.length == 2) {
+                assertThat(findMatches(HEADING, target))
+                        .as("link %s in %s", link, page)
+                        .map(DocumentationLinksTest::toAnchor)
+                        .contains(pathAndAnchor[1]);
+            }
+        }
+    }
+
+    private static List<String> findMatches(Pattern pattern, Path page) throws IOException {
+        String prose = CODE_BLOCK.matcher(Files.readString(page)).replaceAll("");
+        return pattern.matcher(prose).results().map(match -> match.group(1)).toList();
+    }
+
+    /** Returns the anchor that GitHub derives from {@code heading}. */
+    private static String toAnchor(String heading) {
+        return heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-');
+    }
+}
