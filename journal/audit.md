@@ -86,3 +86,10 @@ Shared machine, one run each, no violation and nothing unsettled.
 Two runs of `races` left 134 and 51 failed honest taps stranded until the fallback time, without any fault. The likely
 cause, not confirmed: the busiest wallet pays hundreds of times a second, so it reaches a guarantor's bound of 4,096
 exact records per lock within seconds, and beyond 32 gaps the oldest gap is closed.
+
+## Repeated after the last fix, on an idle machine
+
+At 5fba903, one run each, with no violation and nothing unsettled. `chaos` with seed 2 and a rolling restart of 29 nodes had a
+success ratio of 1.0. So had `races`, with a p99 of 35.6 ms against 27.1 ms without cheating: 1.31 times, where the target is 1.2.
+The races raise the total CPU by 58% and watchtowers' fourfold; that was not profiled further. Five of that run's 1,355 failed
+honest taps stayed stranded.

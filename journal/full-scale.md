@@ -55,3 +55,9 @@ latency and 24% less CPU per transfer, because batches are formed by time and so
 - **A site's loss stops every committee that has two operators there and one more faulty.** Five operators in three
   sites leave no slack; five sites would.
 - The machine faults of the full run began 115 s into the measured interval, because the fault plan was started late.
+
+## A lead on the slow return of failed taps
+
+`CompletionWindow` grows only while a round trip takes under 100 ms, a constant. Across the three sites the median payment took
+87 ms and one operator answered 400 ms late, so the window probably stayed at its minimum of 32 kB. That would be a third
+default that assumes a local network. This comes from reading the code and has not been tested.
