@@ -15,9 +15,9 @@ import org.signonce.protocol.Committee;
  *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
  * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
  * @param maxHedgeDelayMillis the longest such wait
- * @param minPaymentsInFlight the lower bound of a committee's adaptive limit on undecided payments
+ * @param minPaymentsInFlight the lowest value at which a committee's adaptive limit on undecided payments starts
  * @param maxPaymentsInFlight the limit on undecided payments of all committees
- * @param targetLatencyMillis the latency above which the adaptive limit applies
+ * @param deadlineMillis the latency at which a payment is too late; the adaptive limit refuses what would exceed it
  * @param extraVoteAmount the amount from which {@code extraVotes} applies
  * @param extraVotes the number of votes beyond the threshold that such a payment requires
  * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
@@ -32,13 +32,13 @@ public record GatewayConfig(
         int maxHedgeDelayMillis,
         int minPaymentsInFlight,
         int maxPaymentsInFlight,
-        int targetLatencyMillis,
+        int deadlineMillis,
         long extraVoteAmount,
         int extraVotes,
         int takeoverDelayMillis,
         long maxOutboxBytes) {
     public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 100, 0, 0, 1_000, 16L << 30);
+            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 16L << 30);
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);
@@ -48,7 +48,7 @@ public record GatewayConfig(
         Arguments.requireInRange("max_hedge_delay_millis", maxHedgeDelayMillis, minHedgeDelayMillis, 60_000);
         Arguments.requirePositive("min_payments_in_flight", minPaymentsInFlight);
         Arguments.requireInRange("max_payments_in_flight", maxPaymentsInFlight, minPaymentsInFlight, Integer.MAX_VALUE);
-        Arguments.requirePositive("target_latency_millis", targetLatencyMillis);
+        Arguments.requirePositive("deadline_millis", deadlineMillis);
         Arguments.requireNonNegative("extra_vote_amount", extraVoteAmount);
         Arguments.requireInRange("extra_votes", extraVotes, 0, Committee.MAX_SIZE);
         Arguments.requireInRange("takeover_delay_millis", takeoverDelayMillis, 500, 3_600_000);

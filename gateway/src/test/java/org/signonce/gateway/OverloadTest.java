@@ -126,6 +126,32 @@ class OverloadTest {
         assertThat(source.acceptedCount).isEqualTo(source.attemptedCount);
     }
 
+    @Test
+    void burstOverSlowLinksRefusesNothing() {
+        for (ScriptedGuarantor guarantor : fixture.guarantors) {
+            guarantor.serviceTime = Duration.ZERO;
+            guarantor.delay = Duration.ofMillis(110);
+        }
+        Source source = new Source(fixture.terminal, true, 100);
+        runLoad(1, source);
+        source.ratePerSecond = 600;
+        runLoad(1, source);
+
+        assertThat(source.acceptedCount).isEqualTo(source.attemptedCount);
+    }
+
+    @Test
+    void stallShorterThanTheDeadlineRefusesNothing() {
+        fixture.guarantors.forEach(guarantor -> guarantor.serviceTime = Duration.ofMillis(1));
+        Source source = new Source(fixture.terminal, true, 400);
+        fixture.simulation.schedule(
+                Duration.ofSeconds(1),
+                () -> fixture.guarantors.forEach(guarantor -> guarantor.stall(Duration.ofMillis(240))));
+        runLoad(2, source);
+
+        assertThat(source.acceptedCount).isEqualTo(source.attemptedCount);
+    }
+
     /** Afterwards, the counts of each source cover this period only. */
     private void runLoad(int seconds, Source... sources) {
         for (Source source : sources) {

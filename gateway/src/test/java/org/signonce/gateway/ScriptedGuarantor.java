@@ -69,6 +69,11 @@ final class ScriptedGuarantor {
         return recorded.stream().noneMatch(spend::conflictsWith) && recorded.add(spend);
     }
 
+    /** Occupies the queue for {@code duration}, as a garbage collection would. */
+    void stall(Duration duration) {
+        busyUntilNanos = Math.max(busyUntilNanos, environment.getMonotonicNanos()) + duration.toNanos();
+    }
+
     private void handleVote(VoteRequest request, Responder<VoteResponse> responder) {
         List<Spend> spends = request.payments().stream().map(Payment::spend).toList();
         requestedCount += spends.size();

@@ -2,6 +2,7 @@ package org.signonce.client.dispatch;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,8 @@ import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Sends payments to gateways in batches, and reports one outcome for each by its deadline. The same bytes go to another
- * gateway at once if the first is unavailable or overloaded, and after the hedge delay if it is silent. One timer serves all payments.
+ * gateway at once if the first is unavailable or overloaded, and after the hedge delay if it is silent. That delay is
+ * twice the mean latency, so it suits a local network and distant sites alike. One timer serves all payments.
  */
 public final class PaymentDispatcher {
     private static final Duration TICK = Duration.ofMillis(5);
@@ -25,19 +27,26 @@ public final class PaymentDispatcher {
     private static final double HEDGES_PER_PAYMENT = 0.1;
 
     private static final double MAX_HEDGE_BUDGET = 5_000;
+    private static final double LATENCY_GAIN = 0.02;
 
     private final Environment environment;
     private final GatewayRouter router;
     private final GatewayClient client;
-    private final long hedgeDelayMillis;
+    private final long minHedgeDelayMillis;
+
+    /** When each gateway last accepted a payment within the hedge delay. */
+    private final Map<Endpoint, Long> lastFastAnswerMillis = new HashMap<>();
+
     private Map<Endpoint, List<Dispatch>> unsentByGateway = new LinkedHashMap<>();
     private List<Dispatch> active = new ArrayList<>();
     private double hedgeBudget = MAX_HEDGE_BUDGET;
+    private double meanLatencyMillis;
     private boolean tickScheduled;
 
     /** One payment in flight. */
     public static final class Dispatch {
         private final PaymentRequest request;
+        private final long startMillis;
         private final long deadlineMillis;
         private final Consumer<PaymentOutcome> callback;
         private final List<Endpoint> gateways = new ArrayList<>(1);
@@ -46,8 +55,9 @@ public final class PaymentDispatcher {
         private boolean firstGatewayAnswered;
         private boolean finished;
 
-        private Dispatch(PaymentRequest request, long deadlineMillis, Consumer<PaymentOutcome> callback) {
+        private Dispatch(PaymentRequest request, long startMillis, long deadlineMillis, Consumer<PaymentOutcome> callback) {
             this.request = request;
+            this.startMillis = startMillis;
             this.deadlineMillis = deadlineMillis;
             this.callback = callback;
         }
@@ -69,11 +79,11 @@ public final class PaymentDispatcher {
         }
     }
 
-    public PaymentDispatcher(Environment environment, GatewayRouter router, long hedgeDelayMillis) {
+    public PaymentDispatcher(Environment environment, GatewayRouter router, long minHedgeDelayMillis) {
         this.environment = environment;
         this.router = router;
         this.client = new GatewayClient(environment);
-        this.hedgeDelayMillis = hedgeDelayMillis;
+        this.minHedgeDelayMillis = minHedgeDelayMillis;
     }
 
     /**
@@ -81,7 +91,7 @@ public final class PaymentDispatcher {
      * monotonic clock, is discarded.
      */
     public Dispatch dispatch(PaymentRequest request, long deadlineMillis, Consumer<PaymentOutcome> callback) {
-        Dispatch dispatch = new Dispatch(request, deadlineMillis, callback);
+        Dispatch dispatch = new Dispatch(request, environment.getMonotonicMillis(), deadlineMillis, callback);
 
         active.add(dispatch);
         queueAttempt(dispatch);
@@ -122,11 +132,35 @@ public final class PaymentDispatcher {
             for (Dispatch dispatch : batch) {
                 long remainingMillis = Math.min(dispatch.deadlineMillis - nowMillis, PaymentRequest.MAX_TIMEOUT_MILLIS);
                 requests.add(dispatch.request.withTimeoutMillis((int) remainingMillis));
-                dispatch.hedgeTimeMillis = nowMillis + hedgeDelayMillis;
+                dispatch.hedgeTimeMillis = nowMillis + getHedgeDelayMillis(remainingMillis);
             }
             client.submitPayments(
                     gateway, requests, (index, outcome) -> handleOutcome(batch.get(index), gateway, outcome));
         });
+    }
+
+    /** The second attempt gets at least half of {@code remainingMillis}, unless the minimum delay takes more. */
+    private long getHedgeDelayMillis(long remainingMillis) {
+        return Math.max(minHedgeDelayMillis, Math.min((long) (2 * meanLatencyMillis), remainingMillis / 2));
+    }
+
+    private void recordAcceptance(Dispatch dispatch, Endpoint gateway, long nowMillis) {
+        if (gateway.equals(dispatch.gateways.getFirst())) {
+            meanLatencyMillis += LATENCY_GAIN * (nowMillis - dispatch.startMillis - meanLatencyMillis);
+        }
+        if (dispatch.gateways.size() == 1 && nowMillis < dispatch.hedgeTimeMillis) {
+            hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGES_PER_PAYMENT);
+            lastFastAnswerMillis.put(gateway, nowMillis);
+        }
+    }
+
+    /** One late payment must not move all traffic away from a gateway that accepts the others in time. */
+    private void suspendIfSilent(Dispatch dispatch) {
+        Endpoint gateway = dispatch.gateways.getFirst();
+        long sinceMillis = dispatch.startMillis + minHedgeDelayMillis / 2;
+        if (!dispatch.firstGatewayAnswered && lastFastAnswerMillis.getOrDefault(gateway, Long.MIN_VALUE) < sinceMillis) {
+            router.suspend(gateway);
+        }
     }
 
     private void handleOutcome(Dispatch dispatch, Endpoint gateway, PaymentOutcome outcome) {
@@ -140,15 +174,14 @@ public final class PaymentDispatcher {
         if (dispatch.finished) {
             return;
         }
-        if (outcome.isAccepted() && environment.getMonotonicMillis() < dispatch.hedgeTimeMillis) {
-            hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGES_PER_PAYMENT);
+        long nowMillis = environment.getMonotonicMillis();
+        if (outcome.isAccepted()) {
+            recordAcceptance(dispatch, gateway, nowMillis);
         }
-        if (environment.getMonotonicMillis() > dispatch.deadlineMillis) {
+        if (nowMillis > dispatch.deadlineMillis) {
             dispatch.finishAtDeadline();
         } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
-            if (!dispatch.firstGatewayAnswered) {
-                router.suspend(dispatch.gateways.getFirst());
-            }
+            suspendIfSilent(dispatch);
             dispatch.finish(outcome);
         } else {
             boolean retried = (gatewayFailed || outcome.status() == PaymentOutcome.Status.PENDING)

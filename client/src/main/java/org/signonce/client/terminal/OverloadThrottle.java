@@ -11,10 +11,13 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 final class OverloadThrottle {
     private static final long TARGET_LATENCY_MILLIS = 150;
     private static final int MIN_LIMIT = 16;
-    /** Throttling starts when this share of roughly the last 200 taps has failed. */
+    /** A host is overloaded while more than this share of roughly its last 200 taps has failed. */
     private static final double MAX_FAILURE_RATIO = 0.25;
 
     private static final double FAILURE_GAIN = 0.005;
+    /** Throttling starts after an overload of this length. After a stall or a failover it would only delay recovery. */
+    private static final long ONSET_MILLIS = 3_000;
+
     /** Throttling ends when the limit has refused nothing for this long. */
     private static final long QUIET_MILLIS = 1_000;
 
@@ -27,6 +30,8 @@ final class OverloadThrottle {
 
     private double failureRatio;
     private double limit;
+    private long overloadStartMillis;
+    private long overloadedUntilMillis = Long.MIN_VALUE;
     private long throttledUntilMillis = Long.MIN_VALUE;
 
     /** Returns whether another tap may join {@code undecidedCount} others. */
@@ -43,10 +48,21 @@ final class OverloadThrottle {
                 outcome.refusal() == RefusalCode.OVERLOADED || outcome.status() == PaymentOutcome.Status.TIMED_OUT;
         failureRatio += FAILURE_GAIN * ((isFailure ? 1 : 0) - failureRatio);
         if (isFailure && failureRatio > MAX_FAILURE_RATIO) {
-            limit = nowMillis >= throttledUntilMillis ? undecidedCount : Math.min(limit, undecidedCount + MIN_LIMIT);
-            throttledUntilMillis = nowMillis + QUIET_MILLIS;
+            recordOverload(nowMillis, undecidedCount);
         }
         limit = Math.max(MIN_LIMIT, limit + getStep(isFailure, latencyMillis, undecidedCount));
+    }
+
+    private void recordOverload(long nowMillis, int undecidedCount) {
+        if (nowMillis >= overloadedUntilMillis) {
+            overloadStartMillis = nowMillis;
+        }
+        overloadedUntilMillis = nowMillis + QUIET_MILLIS;
+        boolean isThrottling = nowMillis < throttledUntilMillis;
+        if (isThrottling || nowMillis - overloadStartMillis >= ONSET_MILLIS) {
+            limit = isThrottling ? Math.min(limit, undecidedCount + MIN_LIMIT) : undecidedCount;
+            throttledUntilMillis = nowMillis + QUIET_MILLIS;
+        }
     }
 
     private double getStep(boolean isFailure, long latencyMillis, int undecidedCount) {

@@ -32,6 +32,7 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 public final class TerminalHost {
     private static final int MAX_UNDECIDED_TAPS = 100_000;
+    private static final long MIN_HEDGE_DELAY_MILLIS = 100;
     private static final Duration REVERSAL_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Environment environment;
@@ -53,7 +54,7 @@ public final class TerminalHost {
         this.observer = observer;
         this.router = new GatewayRouter(environment, directory, config.acquirer());
         this.client = new GatewayClient(environment);
-        this.dispatcher = new PaymentDispatcher(environment, router, config.hedgeDelayMillis());
+        this.dispatcher = new PaymentDispatcher(environment, router, MIN_HEDGE_DELAY_MILLIS);
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
         this.reversals =
                 new ReversalQueue(environment, router, new LockLookup(environment, directory), this::finishReversal);
@@ -85,7 +86,7 @@ public final class TerminalHost {
     public boolean hasCapacity() {
         return undecidedTapCount < MAX_UNDECIDED_TAPS
                 && pendingReversalCount < config.maxPendingReversals()
-                && throttle.tryAdmit(environment.getMonotonicMillis(), undecidedTapCount);
+                && (!config.throttlesTaps() || throttle.tryAdmit(environment.getMonotonicMillis(), undecidedTapCount));
     }
 
     /** Issues an invoice with a fresh payment ID. The host keeps no state for it, so an unused tap costs nothing. */

@@ -22,7 +22,7 @@ class OverloadThrottleTest {
 
     @Test
     void goodputHoldsAtThreeTimesCapacityAndServiceRecovers() {
-        countAcceptedTaps(3 * CAPACITY_PER_MILLI, 2_000);
+        countAcceptedTaps(3 * CAPACITY_PER_MILLI, 12_000);
 
         assertThat(countAcceptedTaps(3 * CAPACITY_PER_MILLI, 5_000)).isGreaterThan(5_000 * CAPACITY_PER_MILLI * 9 / 10);
 
@@ -34,6 +34,15 @@ class OverloadThrottleTest {
     void aFewFailuresThrottleNothing() {
         for (int count = 0; count < 50; count++) {
             throttle.recordOutcome(nowMillis, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), 1, 0);
+        }
+
+        assertThat(throttle.tryAdmit(nowMillis, 10_000)).isTrue();
+    }
+
+    @Test
+    void anOutageOfTwoSecondsThrottlesNothing() {
+        for (; nowMillis < 2_000; nowMillis++) {
+            throttle.recordOutcome(nowMillis, PaymentOutcome.TIMED_OUT, TIMEOUT_MILLIS, 300);
         }
 
         assertThat(throttle.tryAdmit(nowMillis, 10_000)).isTrue();

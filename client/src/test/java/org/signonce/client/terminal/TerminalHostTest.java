@@ -145,7 +145,7 @@ class TerminalHostTest {
         long startNanos = simulation.getNowNanos();
         assertThat(tapOnce().isAccepted()).isTrue();
         assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos).toMillis())
-                .isLessThan(config.hedgeDelayMillis());
+                .isLessThan(100);
 
         simulation.getMachines().get(preferred).resume();
         simulation.runFor(Duration.ofSeconds(1));
@@ -155,6 +155,36 @@ class TerminalHostTest {
         tapOnce();
         assertThat(gateways.submissions.getLast().gateway()).isEqualTo(preferred);
         assertThat(gateways.reversals).isEmpty();
+    }
+
+    @Test
+    void stopsHedgingOnceItKnowsThatTheUsualLatencyIsHigh() {
+        ScriptedGateways.ENDPOINTS.forEach(gateway -> gateways.delayByGateway.put(gateway, Duration.ofMillis(120)));
+        for (int index = 0; index < 100; index++) {
+            tapOnce();
+        }
+        gateways.submissions.clear();
+
+        assertThat(tapOnce().isAccepted()).isTrue();
+        assertThat(gateways.submissions).hasSize(1);
+    }
+
+    @Test
+    void oneLatePaymentDoesNotSuspendAGatewayThatAcceptsOthersInTime() {
+        tapOnce();
+        Endpoint preferred = gateways.submissions.getFirst().gateway();
+        gateways.delayByGateway.put(preferred, TIMEOUT);
+        Tap lateTap = host.beginTap(credential, FARE);
+        List<TapResult> results = new ArrayList<>();
+        host.submit(lateTap, pay(lateTap.getInvoice()), TIMEOUT, results::add);
+        simulation.runFor(Duration.ofMillis(70));
+        gateways.delayByGateway.clear();
+        tapOnce();
+        simulation.runUntil(() -> !results.isEmpty(), TIMEOUT);
+        tapOnce();
+
+        assertThat(results).containsExactly(TapResult.ACCEPTED);
+        assertThat(gateways.submissions.getLast().gateway()).isEqualTo(preferred);
     }
 
     @Test
@@ -208,7 +238,7 @@ class TerminalHostTest {
 
     @Test
     void refusesWithoutAnIntentWhenTooManyReversalsArePending() {
-        config = new TerminalConfig(null, 100, 0, 2, 0, 0);
+        config = new TerminalConfig(null, true, 0, 2, 0, 0);
         restartAfterPowerLoss();
         gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.CONFLICT);
         gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.UNAUTHENTICATED);
@@ -221,7 +251,7 @@ class TerminalHostTest {
 
     @Test
     void keepsAcceptingWithALargeReversalBacklogAndDrainsItAfterwards() {
-        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.QUORUM_UNAVAILABLE);
+        gateways.paymentOutcome = PaymentOutcome.TIMED_OUT;
         gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.UNAVAILABLE);
         machine.setSegmentBytes(1 << 20);
         restartAfterPowerLoss();

@@ -3,94 +3,119 @@ package org.signonce.gateway.payment;
 import org.signonce.gateway.GatewayConfig;
 
 /**
- * A limit on concurrent payments that bounds their latency, wherever the bottleneck is.
+ * A limit on concurrent payments that refuses those that would miss their deadline, wherever the bottleneck is.
  *
- * <p>By Little's law, the limit is the recent peak throughput times the allowed latency. It applies only while payments
- * are slower than the target or have just been refused, so a burst on an idle system is admitted. It does not shrink
- * merely because latency is high: a smaller limit cannot cure a slow link, and makes batches less efficient. See
+ * <p>By Little's law, a payment misses its deadline if the number in flight exceeds the throughput times that deadline.
+ * Recent throughput equals capacity only while a queue exists, so the limit applies only after a window in which most
+ * payments were slow, and for as long as it refuses. A burst, a slow link or a short stall therefore refuses nothing.
+ * In a sustained overload the limit shrinks until most payments have a margin to their deadline. See
  * journal/gateway-overload.md.
  */
 final class AdaptiveLimit {
-    private static final long WINDOW_MILLIS = 100;
-    private static final long LIMITING_MEMORY_MILLIS = 500;
+    private static final long WINDOW_MILLIS = 50;
+    private static final long REFUSAL_MEMORY_MILLIS = 500;
 
-    /** The target is at least this part of the clients' timeouts, so clients that wait long are not refused early. */
-    private static final int TIMEOUT_DIVISOR = 20;
-    /** The allowed latency, as a multiple of the target. */
-    private static final double ALLOWED_FACTOR = 2.1;
-    /** Above this multiple of the target, the peak overstates the capacity. */
-    private static final double OVERSHOOT_FACTOR = 2.6;
-    /** Above this multiple of the target, other work yields to payments. */
-    private static final double CONGESTED_FACTOR = 1.5;
+    /** The deadline is at least this share of the clients' timeouts, so clients that wait long are not refused early. */
+    private static final double TIMEOUT_SHARE = 0.15;
 
-    private static final double THROUGHPUT_GAIN = 0.5;
+    /** A payment is slow or late if its latency exceeds this share of the deadline. */
+    private static final double SLOW_SHARE = 0.5;
 
-    /** The peak halves in 3.4 s, or in 0.4 s while latency overshoots. */
-    private static final double SLOW_DECAY = 0.98;
+    private static final double LATE_SHARE = 0.7;
 
-    private static final double FAST_DECAY = 0.85;
+    /** While it refuses, the limit shrinks after each window with a larger ratio of late payments, and else grows. */
+    private static final double MAX_LATE_RATIO = 0.1;
 
-    private final int minLimit;
-    private final int maxLimit;
-    private final long minTargetMillis;
-    private long targetMillis;
-    private long latestLatencyMillis;
+    private static final double SCALE_DECREASE = 0.95;
+    private static final double SCALE_INCREASE = 1.01;
 
-    private long limitingUntilMillis = Long.MIN_VALUE;
-    private long windowStartMillis;
-    private long windowTargetMillis = Long.MAX_VALUE;
-    private int completionCount;
-    private double meanPerWindow;
-    private double peakPerWindow;
+    /** A lower limit cannot cure a slow link or a starved machine, and makes batches less efficient. */
+    private static final double MIN_SCALE = 0.4;
+
+    private static final double THROUGHPUT_GAIN = 0.3;
+
+    /** The peak throughput halves in 3.4 s. */
+    private static final double PEAK_DECAY = 0.99;
+
+    private final GatewayConfig config;
+    private Window window;
+    private long deadlineMillis;
+    private boolean wasWindowSlow;
+    private long refusingUntilMillis = Long.MIN_VALUE;
+    private double meanPerMilli;
+    private double peakPerMilli;
+    private double scale = 1;
+
+    private static final class Window {
+        final long startMillis;
+        long deadlineMillis = Long.MAX_VALUE;
+        int completionCount;
+        int sampleCount;
+        int slowCount;
+        int lateCount;
+
+        Window(long startMillis) {
+            this.startMillis = startMillis;
+        }
+    }
 
     AdaptiveLimit(GatewayConfig config, long nowMillis) {
-        this.minLimit = config.minPaymentsInFlight();
-        this.maxLimit = config.maxPaymentsInFlight();
-        this.minTargetMillis = config.targetLatencyMillis();
-        this.targetMillis = minTargetMillis;
-        this.windowStartMillis = nowMillis;
+        this.config = config;
+        this.deadlineMillis = config.deadlineMillis();
+        this.window = new Window(nowMillis);
     }
 
     int getLimit(long nowMillis) {
-        if (latestLatencyMillis <= targetMillis && nowMillis >= limitingUntilMillis) {
-            return maxLimit;
+        if (!wasWindowSlow && nowMillis >= refusingUntilMillis) {
+            return config.maxPaymentsInFlight();
         }
-        double limit = peakPerWindow * ALLOWED_FACTOR * targetMillis / WINDOW_MILLIS;
-        return (int) Math.clamp(limit, minLimit, maxLimit);
+        double limit = scale * Math.max(config.minPaymentsInFlight(), peakPerMilli * deadlineMillis);
+        return (int) Math.clamp(limit, 1, config.maxPaymentsInFlight());
     }
 
-    /** Returns whether the latest payment was well above the target. */
+    /** Returns whether most payments of the last window were slow. */
     boolean isCongested() {
-        return latestLatencyMillis > CONGESTED_FACTOR * targetMillis;
+        return wasWindowSlow;
     }
 
     /** Notes that a payment was refused because of the limit. */
     void recordRefusal(long nowMillis) {
-        limitingUntilMillis = nowMillis + LIMITING_MEMORY_MILLIS;
+        refusingUntilMillis = nowMillis + REFUSAL_MEMORY_MILLIS;
     }
 
     /** Notes that a payment got its certificate, in time or not. */
     void recordCompletion() {
-        completionCount++;
+        window.completionCount++;
     }
 
-    /** Records the latency of a payment that was accepted or ran out of time. */
-    void recordLatency(long nowMillis, long latencyMillis, long timeoutMillis) {
-        if (nowMillis - windowStartMillis >= WINDOW_MILLIS) {
+    /** Records the latency of a payment that was accepted or, if {@code isTimedOut}, reached {@code timeoutMillis}. */
+    void recordLatency(long nowMillis, long latencyMillis, long timeoutMillis, boolean isTimedOut) {
+        // A client's short timeout must not pass for a fast payment.
+        if (isTimedOut && latencyMillis <= SLOW_SHARE * deadlineMillis) {
+            return;
+        }
+        if (nowMillis - window.startMillis >= WINDOW_MILLIS) {
             closeWindow(nowMillis);
         }
-        windowTargetMillis = Math.min(windowTargetMillis, Math.max(minTargetMillis, timeoutMillis / TIMEOUT_DIVISOR));
-        targetMillis = windowTargetMillis;
-        latestLatencyMillis = latencyMillis;
+        window.deadlineMillis = Math.min(
+                window.deadlineMillis, Math.max(config.deadlineMillis(), (long) (TIMEOUT_SHARE * timeoutMillis)));
+        deadlineMillis = window.deadlineMillis;
+        window.sampleCount++;
+        window.slowCount += latencyMillis > SLOW_SHARE * deadlineMillis ? 1 : 0;
+        window.lateCount += latencyMillis > LATE_SHARE * deadlineMillis ? 1 : 0;
     }
 
     private void closeWindow(long nowMillis) {
-        double perWindow = (double) completionCount * WINDOW_MILLIS / (nowMillis - windowStartMillis);
-        meanPerWindow += THROUGHPUT_GAIN * (perWindow - meanPerWindow);
-        double decay = latestLatencyMillis > OVERSHOOT_FACTOR * targetMillis ? FAST_DECAY : SLOW_DECAY;
-        peakPerWindow = Math.max(meanPerWindow, peakPerWindow * decay);
-        windowStartMillis = nowMillis;
-        windowTargetMillis = Long.MAX_VALUE;
-        completionCount = 0;
+        double perMilli = (double) window.completionCount / (nowMillis - window.startMillis);
+        meanPerMilli += THROUGHPUT_GAIN * (perMilli - meanPerMilli);
+        peakPerMilli = Math.max(meanPerMilli, peakPerMilli * PEAK_DECAY);
+        wasWindowSlow = 2 * window.slowCount > window.sampleCount;
+        if (nowMillis < refusingUntilMillis) {
+            boolean isLate = window.lateCount > MAX_LATE_RATIO * window.sampleCount;
+            scale = Math.clamp(scale * (isLate ? SCALE_DECREASE : SCALE_INCREASE), MIN_SCALE, 1);
+        } else {
+            scale = 1;
+        }
+        window = new Window(nowMillis);
     }
 }

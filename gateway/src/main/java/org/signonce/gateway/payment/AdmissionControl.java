@@ -85,9 +85,9 @@ public final class AdmissionControl {
         inFlightCount--;
     }
 
-    void recordLatency(PaymentRequest request, long nowMillis, long latencyMillis) {
+    void recordLatency(PaymentRequest request, long nowMillis, long latencyMillis, boolean isTimedOut) {
         CommitteeLoad load = getLoad(request);
-        load.limit.recordLatency(nowMillis, latencyMillis, request.timeoutMillis());
+        load.limit.recordLatency(nowMillis, latencyMillis, request.timeoutMillis(), isTimedOut);
         if (load.limit.isCongested()) {
             congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
         }

@@ -211,9 +211,8 @@ public final class PaymentService {
         if (outcome.isAccepted()) {
             metrics.recordAcceptLatency(latencyMillis);
         }
-        // A client's short timeout must not pass for a fast payment.
-        if (outcome.isAccepted() || (outcome.refusal() == null && latencyMillis > config.targetLatencyMillis())) {
-            admission.recordLatency(attempt.request, nowMillis, latencyMillis);
+        if (outcome.refusal() == null) {
+            admission.recordLatency(attempt.request, nowMillis, latencyMillis, !outcome.isAccepted());
         }
         // A request that follows a timeout is a retry and gets a new attempt.
         if (attempt.finish(outcome) || nowMillis >= attempt.deadlineMillis) {

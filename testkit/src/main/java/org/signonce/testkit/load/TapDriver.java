@@ -64,7 +64,7 @@ final class TapDriver implements TerminalObserver {
         this.credentials = new GatewayCredential[merchants.getCount() * GATES_PER_MERCHANT];
         TerminalConfig config = TerminalConfig.DEFAULT
                 .withFlushIntervalMicros(traffic.terminalFlushIntervalMicros())
-                .withHedgeDelayMillis(traffic.terminalHedgeDelayMillis());
+                .withThrottle(traffic.terminalThrottle());
         this.terminals = TerminalHost.open(environment, directory, config, (_, _) -> null, this);
     }
 

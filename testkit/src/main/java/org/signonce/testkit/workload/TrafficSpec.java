@@ -26,7 +26,7 @@ public record TrafficSpec(
         double floodRatePerSecond,
         int loadThreads,
         int terminalFlushIntervalMicros,
-        int terminalHedgeDelayMillis) {
+        boolean terminalThrottle) {
     private static final int MAX_DURATION_SECONDS = 86_400;
     private static final int MAX_INPUTS = 8;
 
@@ -50,7 +50,7 @@ public record TrafficSpec(
             /* floodRatePerSecond= */ 0,
             /* loadThreads= */ 0,
             /* terminalFlushIntervalMicros= */ 2_000,
-            /* terminalHedgeDelayMillis= */ 100);
+            /* terminalThrottle= */ true);
 
     /** An interval with a constant mean rate, summed over all workers. */
     public record Phase(double ratePerSecond, int durationSeconds) {
@@ -118,7 +118,6 @@ public record TrafficSpec(
         requireRatio("abort_ratio", abortRatio);
         requireRatio("status_query_ratio", statusQueryRatio);
         requireRange("flood_rate_per_second", floodRatePerSecond, 0, 1_000_000.0);
-        requireRange("terminal_hedge_delay_millis", terminalHedgeDelayMillis, 1, 60_000);
         requireRange("load_threads", loadThreads, 0, 256);
         requireRange("terminal_flush_interval_micros", terminalFlushIntervalMicros, 100, 100_000);
     }
