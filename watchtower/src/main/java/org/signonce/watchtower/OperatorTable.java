@@ -1,8 +1,11 @@
 package org.signonce.watchtower;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.crypto.PublicKey;
@@ -13,6 +16,8 @@ import org.signonce.protocol.crypto.PublicKey;
  */
 final class OperatorTable {
     private final Map<PublicKey, Long> maskByOperator = new HashMap<>();
+    private final Set<PublicKey> convicted = new HashSet<>();
+    private Set<PublicKey> unconvicted = Set.of();
 
     void addCommittees(List<Committee> committees) {
         for (Committee committee : committees) {
@@ -21,6 +26,18 @@ final class OperatorTable {
                     .forEach(operator ->
                             maskByOperator.putIfAbsent(operator, 1L << (maskByOperator.size() % Long.SIZE)));
         }
+        updateUnconvicted();
+    }
+
+    void addConviction(PublicKey operator) {
+        if (convicted.add(operator)) {
+            updateUnconvicted();
+        }
+    }
+
+    /** Returns the registered operators without a conviction, as an immutable set that any thread may read. */
+    Set<PublicKey> getUnconvicted() {
+        return unconvicted;
     }
 
     boolean isRegistered(PublicKey operator) {
@@ -38,5 +55,11 @@ final class OperatorTable {
             mask |= getMask(vote.operator());
         }
         return mask;
+    }
+
+    private void updateUnconvicted() {
+        unconvicted = maskByOperator.keySet().stream()
+                .filter(operator -> !convicted.contains(operator))
+                .collect(Collectors.toUnmodifiableSet());
     }
 }

@@ -3,8 +3,11 @@ package org.signonce.watchtower;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
@@ -16,6 +19,7 @@ import org.signonce.protocol.api.watchtower.VoteReport;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 
@@ -25,6 +29,9 @@ import org.signonce.runtime.metrics.Counter;
  * <p>An acquirer's spend enters the index unverified unless one of its voters seems to have voted for an overlapping
  * spend. Any other spend is verified first, enters with its valid votes only, and is then compared with every match.
  * Entries are never replaced, so a forged vote cannot mask a real one, whichever arrives first.
+ *
+ * <p>A spend is compared with every overlapping entry of its voters, and the holder of a key can sign any number of
+ * overlapping spends. Callers other than acquirers therefore contribute only votes of registered, unconvicted operators.
  */
 final class OverlapDetector {
     /** Beyond this many matches with itself, a repeated spend is verified and then stored only for new voters. */
@@ -96,8 +103,9 @@ final class OverlapDetector {
         if (!suspects.isEmpty()) {
             verifiedSpends.add(suspects.cardinality());
             source.verifyingBytes += report.encodedBundle().length;
+            Predicate<PublicKey> isAdmitted = source.acquirer ? _ -> true : operators.getUnconvicted()::contains;
             environment.offload(
-                    () -> keepValidVotes(report.encodedBundle(), suspects),
+                    () -> keepValidVotes(report.encodedBundle(), suspects, isAdmitted),
                     certificates -> addVerified(source, report, certificates));
         }
     }
@@ -107,16 +115,27 @@ final class OverlapDetector {
                 && (matches.size() > MAX_UNVERIFIED_REPEATS || !matches.stream().allMatch(VoteIndex.Match::sameSpend));
     }
 
-    private List<Certificate> keepValidVotes(byte[] encodedBundle, BitSet spendIndexes) {
+    private List<Certificate> keepValidVotes(
+            byte[] encodedBundle, BitSet spendIndexes, Predicate<PublicKey> isAdmitted) {
         List<Certificate> certificates = decodeCertificates(encodedBundle);
         return spendIndexes.stream()
                 .filter(spendIndex -> spendIndex < certificates.size())
                 .mapToObj(certificates::get)
-                .map(certificate -> new Certificate(
-                        certificate.signedSpend(),
-                        certificate.votes().stream().filter(Vote::verify).toList()))
+                .map(certificate ->
+                        new Certificate(certificate.signedSpend(), selectVotes(certificate.votes(), isAdmitted)))
                 .filter(certificate -> !certificate.votes().isEmpty())
                 .toList();
+    }
+
+    /** Returns the first valid vote of each admitted operator. */
+    private static List<Vote> selectVotes(List<Vote> votes, Predicate<PublicKey> isAdmitted) {
+        Map<PublicKey, Vote> votesByOperator = new LinkedHashMap<>();
+        for (Vote vote : votes) {
+            if (isAdmitted.test(vote.operator()) && !votesByOperator.containsKey(vote.operator()) && vote.verify()) {
+                votesByOperator.put(vote.operator(), vote);
+            }
+        }
+        return List.copyOf(votesByOperator.values());
     }
 
     /** Querying and adding in one step ensures that of two conflicting spends the later one finds the earlier. */

@@ -73,7 +73,7 @@ public final class WatchtowerNode implements Node {
         EvidenceFeed openedFeed = new EvidenceFeed(environment, networkId, config.maxEvidencePerOperator());
         feed = openedFeed;
         // The previous process may have stopped between publishing a conviction and submitting it.
-        openedFeed.listConvictions().forEach(ledger::submitEvidence);
+        openedFeed.listConvictions().forEach(this::convictOperator);
         ledger.start();
         scheduleTick();
 
@@ -158,8 +158,13 @@ public final class WatchtowerNode implements Node {
     /** Anyone can make a key and equivocate with it, so only a registered operator's evidence is stored. */
     private void addEvidence(Evidence verified) {
         if (operators.isRegistered(verified.operator()) && getFeed().add(verified)) {
-            ledger.submitEvidence(verified);
+            convictOperator(verified);
         }
+    }
+
+    private void convictOperator(Evidence verified) {
+        operators.addConviction(verified.operator());
+        ledger.submitEvidence(verified);
     }
 
     private void scheduleTick() {

@@ -104,6 +104,23 @@ class WatchtowerNodeTest {
     }
 
     @Test
+    void anonymousCallerCannotFillTheIndexWithOverlapsOfAnUnregisteredOrConvictedKey() {
+        SigningKey outsider = network.createKey();
+        for (int index = 0; index < 10; index++) {
+            Payment payment = network.createPayment(owner, lock, 0, 100);
+            Vote vote = Vote.sign(network.networkId, payment.id(), outsider);
+            reportFrom(stranger, new Certificate(payment.signedSpend(), List.of(vote)));
+        }
+        assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 0L);
+
+        for (int index = 0; index < 10; index++) {
+            reportFrom(stranger, certify(0, 100, 0));
+        }
+        assertThat(listConvicted()).containsExactlyElementsOf(listOperators(0, 1));
+        assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 2L);
+    }
+
+    @Test
     void aFloodIsRefusedAndEvictsNoVoteOfAnotherSource() {
         reportFrom(gateway, certify(0, 100, 0, 1, 2));
         List<ErrorCode> errors = new ArrayList<>();
