@@ -55,7 +55,8 @@ public final class PaymentDispatcher {
         private boolean firstGatewayAnswered;
         private boolean finished;
 
-        private Dispatch(PaymentRequest request, long startMillis, long deadlineMillis, Consumer<PaymentOutcome> callback) {
+        private Dispatch(
+                PaymentRequest request, long startMillis, long deadlineMillis, Consumer<PaymentOutcome> callback) {
             this.request = request;
             this.startMillis = startMillis;
             this.deadlineMillis = deadlineMillis;
@@ -158,7 +159,8 @@ public final class PaymentDispatcher {
     private void suspendIfSilent(Dispatch dispatch) {
         Endpoint gateway = dispatch.gateways.getFirst();
         long sinceMillis = dispatch.startMillis + minHedgeDelayMillis / 2;
-        if (!dispatch.firstGatewayAnswered && lastFastAnswerMillis.getOrDefault(gateway, Long.MIN_VALUE) < sinceMillis) {
+        if (!dispatch.firstGatewayAnswered
+                && lastFastAnswerMillis.getOrDefault(gateway, Long.MIN_VALUE) < sinceMillis) {
             router.suspend(gateway);
         }
     }

@@ -35,6 +35,7 @@ public record TerminalConfig(
     }
 
     public TerminalConfig withFlushIntervalMicros(long micros) {
-        return new TerminalConfig(acquirer, throttlesTaps, micros, maxPendingReversals, extraVotes, extraVotesMinAmount);
+        return new TerminalConfig(
+                acquirer, throttlesTaps, micros, maxPendingReversals, extraVotes, extraVotesMinAmount);
     }
 }
