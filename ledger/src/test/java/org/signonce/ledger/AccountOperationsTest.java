@@ -86,8 +86,13 @@ class AccountOperationsTest {
     void fundingIsAllOrNone() {
         LockOrder valid = new LockOrder(ledger.createTerms(payee.getPublicKey(), 100), 6_000);
         LockOrder expired = new LockOrder(ledger.createTerms(payee.getPublicKey(), 1), 1);
-        LockOrder unknownCommittee = new LockOrder(new LockTerms(payee.getPublicKey(), 9, Long.MAX_VALUE), 1);
-
+        LockOrder unknownCommittee = new LockOrder(
+                new LockTerms(
+                        payee.getPublicKey(), 9, ledger.parameters.getBatchTimeMillis(SimulatedLedger.DISTANT_HEIGHT)),
+                1);
+        LockOrder distant =
+                new LockOrder(ledger.createTerms(payee.getPublicKey(), SimulatedLedger.DISTANT_HEIGHT + 100), 1);
+        assertThat(fund(valid, distant)).isEqualTo(Outcome.INVALID_TERMS);
         assertThat(fund(valid, expired)).isEqualTo(Outcome.INVALID_TERMS);
         assertThat(fund(valid, unknownCommittee)).isEqualTo(Outcome.INVALID_TERMS);
         assertThat(fund(valid, valid)).isEqualTo(Outcome.INSUFFICIENT_FUNDS);

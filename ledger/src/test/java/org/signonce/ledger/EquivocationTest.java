@@ -152,13 +152,22 @@ class EquivocationTest {
     }
 
     @Test
-    void bondIsReleasedOnlyToAnUnconvictedOperatorOfRetiredCommittees() {
+    void bondIsReleasedOnlyToAnUnconvictedOperatorAfterTheLastLockOfItsCommitteesHasExpired() {
         postBond(0, 70);
         postBond(2, 70);
         assertThat(releaseBond(0).outcome()).isEqualTo(Outcome.BOND_FROZEN);
+        long retirementHeight = ledger.submit(new Operation.RetireCommittee(0), ledger.keys.issuerKey)
+                .height();
+        ledger.awaitConfirmed(retirementHeight);
+        assertThat(releaseBond(0).outcome()).isEqualTo(Outcome.BOND_FROZEN);
+
         ledger.submit(List.of(certify(0, 1, firstMerchant, 0, 1, 2), certify(0, 1, secondMerchant, 2, 3, 4)));
-        ledger.awaitConfirmed(ledger.submit(new Operation.RetireCommittee(0), ledger.keys.issuerKey)
-                .height());
+        long lastFallbackHeight = retirementHeight + 1 + 2 * SimulatedLedger.LOCK_LIFETIME_BATCHES;
+        while (ledger.getSealedHeight() < lastFallbackHeight) {
+            ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
+        }
+        assertThat(releaseBond(0)).isEqualTo(new Decision(Outcome.BOND_FROZEN, lastFallbackHeight + 1));
+        ledger.awaitConfirmed(lastFallbackHeight + 1);
 
         assertThat(releaseBond(2).outcome()).isEqualTo(Outcome.BOND_FROZEN);
         ledger.awaitConfirmed(releaseBond(0).height());

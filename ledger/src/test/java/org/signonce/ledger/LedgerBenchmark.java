@@ -90,7 +90,7 @@ public final class LedgerBenchmark {
                 INTERVAL_MILLIS,
                 1,
                 60_000,
-                600_000);
+                NetworkParameters.DEFAULT_LOCK_LIFETIME_MILLIS);
         directory = new NetworkDirectory(
                 parameters,
                 List.of(new NetworkDirectory.Organization("ledger", authority.getCertificatePem())),
@@ -124,7 +124,7 @@ public final class LedgerBenchmark {
                 endpoints.primary(),
                 (storage, onDurable) -> LedgerNode.initialize(storage, directory, endpoints.primary(), onDurable));
         Phase phase = new Phase();
-        fundLocks(lockCount, Long.MAX_VALUE);
+        fundLocks(lockCount, System.currentTimeMillis() + directory.parameters().lockLifetimeMillis());
         phase.report("funding", lockCount);
         long[] offsets = new long[activeLockIds.size()];
         for (int roundSeconds : List.of(10, seconds / 2, seconds / 2)) {

@@ -48,8 +48,10 @@ class RegistrationTest {
         ledger.awaitConfirmed(ledger.submit(new Operation.RegisterCommittee(committee), issuer)
                 .height());
         SigningKey owner = ledger.createAccount(100);
-        Operation funding = new Operation.FundLocks(
-                List.of(new LockOrder(new LockTerms(owner.getPublicKey(), 7, Long.MAX_VALUE), 50)));
+        Operation funding = new Operation.FundLocks(List.of(new LockOrder(
+                new LockTerms(
+                        owner.getPublicKey(), 7, ledger.parameters.getBatchTimeMillis(SimulatedLedger.DISTANT_HEIGHT)),
+                50)));
         SignedOperation funded = ledger.client.signOperation(funding, owner);
         ledger.submit(funded);
         ledger.awaitConfirmed(

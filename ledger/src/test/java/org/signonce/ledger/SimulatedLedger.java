@@ -49,7 +49,8 @@ final class SimulatedLedger {
     static final long INTERVAL_MILLIS = 1000;
     static final Duration INTERVAL = Duration.ofMillis(INTERVAL_MILLIS);
     static final int CLAIM_WINDOW_BATCHES = 3;
-    static final long DISTANT_HEIGHT = 1_000_000;
+    static final int LOCK_LIFETIME_BATCHES = 1000;
+    static final long DISTANT_HEIGHT = 2 * LOCK_LIFETIME_BATCHES;
 
     /** Frequent snapshots and long index chains exercise the paths that production reaches only after hours. */
     private static final LedgerConfig CONFIG =
@@ -89,7 +90,7 @@ final class SimulatedLedger {
                 INTERVAL_MILLIS,
                 confirmationDepth,
                 100 * INTERVAL_MILLIS,
-                1000 * INTERVAL_MILLIS);
+                LOCK_LIFETIME_BATCHES * INTERVAL_MILLIS);
         List<NetworkDirectory.LedgerPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new NetworkDirectory.LedgerPartition(
                         new Endpoint("ledger", "primary-" + index, 7000),

@@ -65,6 +65,7 @@ public sealed interface Command extends Encodable {
                     .writeVarint(parameters.genesisTimeMillis())
                     .writeVarint(parameters.batchIntervalMillis())
                     .writeVarint(parameters.confirmationDepth())
+                    .writeVarint(parameters.lockLifetimeMillis())
                     .writeList(directory.committees())
                     .writeVarint(directory.ledgerPartitions().size())
                     .writeVarint(partition);

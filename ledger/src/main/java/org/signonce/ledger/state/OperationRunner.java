@@ -182,7 +182,7 @@ final class OperationRunner {
         if (!registry.isOperator(operator)) {
             return Outcome.UNKNOWN_OPERATOR;
         }
-        if (registry.isConvicted(operator) || registry.isInActiveCommittee(operator)) {
+        if (registry.isConvicted(operator) || registry.isLiable(operator, batch.getHeight())) {
             return Outcome.BOND_FROZEN;
         }
         bonds.release(signed.id(), operator);
@@ -213,7 +213,7 @@ final class OperationRunner {
     /** Updates this partition's copy at once, so that later operations of the same batch can build on it. */
     private Outcome updateRegistry(SignedOperation signed) {
         Credit.Registration registration = new Credit.Registration(signed.signer(), signed.operation());
-        registry.apply(registration);
+        registry.apply(registration, batch.getHeight());
         batch.broadcast(registration);
         return Outcome.APPLIED;
     }

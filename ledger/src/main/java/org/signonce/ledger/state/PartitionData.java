@@ -29,7 +29,7 @@ record PartitionData(
         HistoryIndex historyIndex = new HistoryIndex(networkId, history, setup.indexBucketCount(), setup.hashSeed());
         AccountHistory accountHistory = new AccountHistory(networkId, history, setup.hashSeed());
         OpenBatch batch = new OpenBatch(setup.routing(), history, accountHistory);
-        RegistryReplica registry = new RegistryReplica();
+        RegistryReplica registry = new RegistryReplica(parameters);
         LockTable locks = new LockTable(historyIndex, setup.hashSeed());
         return new PartitionData(
                 historyIndex,

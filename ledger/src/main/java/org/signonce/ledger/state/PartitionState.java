@@ -194,7 +194,7 @@ public final class PartitionState {
             case Credit.Claim claim -> data.bonds().addClaim(claim, parameters.getBatchTimeMillis(getClosedHeight()));
             case Credit.ClaimCancellation(Hash spendId) -> data.bonds().cancelClaim(spendId);
             case Credit.Conviction(Evidence evidence) -> data.registry().convict(evidence);
-            case Credit.Registration registration -> data.registry().apply(registration);
+            case Credit.Registration registration -> data.registry().apply(registration, getClosedHeight());
         }
     }
 

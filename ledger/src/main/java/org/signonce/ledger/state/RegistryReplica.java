@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
@@ -22,12 +22,20 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** One partition's copy of the operators, committees, convictions and reversal keys. Every update is idempotent. */
 public final class RegistryReplica {
+    /** A wallet adds the lifetime to an upper bound of ledger time, so the limit has to exceed one lifetime. */
+    private static final int MAX_LOCK_LIFETIMES = 2;
+
+    private final NetworkParameters parameters;
     private final Set<PublicKey> genesisOperators = new LinkedHashSet<>();
     private final Map<PublicKey, OperatorRecord> joinedOperators = new LinkedHashMap<>();
-    private final Set<Integer> retiredCommitteeIds = new TreeSet<>();
+    private final Map<Integer, Long> retirementHeights = new TreeMap<>();
     private final Map<PublicKey, Evidence> convictions = new LinkedHashMap<>();
     private final Map<PublicKey, PublicKey> reversalKeysByAccount = new LinkedHashMap<>();
     private Map<Integer, Committee> committeesById = Map.of();
+
+    RegistryReplica(NetworkParameters parameters) {
+        this.parameters = parameters;
+    }
 
     /** Returns an immutable map, which worker threads may read. */
     public Map<Integer, Committee> getCommitteesById() {
@@ -37,7 +45,7 @@ public final class RegistryReplica {
     public Registry describe() {
         return new Registry(
                 List.copyOf(committeesById.values()),
-                List.copyOf(retiredCommitteeIds),
+                List.copyOf(retirementHeights.keySet()),
                 List.copyOf(joinedOperators.values()),
                 List.copyOf(convictions.values()));
     }
@@ -63,17 +71,19 @@ public final class RegistryReplica {
         return convictions.containsKey(operator);
     }
 
-    boolean isInActiveCommittee(PublicKey operator) {
+    /** Returns whether evidence against {@code operator} from a timely certificate can still arrive in batch {@code height}. */
+    boolean isLiable(PublicKey operator, long height) {
         return committeesById.values().stream()
-                .anyMatch(committee -> !retiredCommitteeIds.contains(committee.id())
-                        && committee.operators().contains(operator));
+                .anyMatch(committee ->
+                        committee.operators().contains(operator) && height < getLiabilityEndHeight(committee.id()));
     }
 
     /** Returns whether a batch with time {@code nowMillis} may create a lock with {@code terms}. */
     boolean permitsTerms(LockTerms terms, long nowMillis) {
         return terms.fallbackTimeMillis() > nowMillis
+                && terms.fallbackTimeMillis() <= getMaxFallbackTimeMillis(nowMillis)
                 && committeesById.containsKey(terms.committeeId())
-                && !retiredCommitteeIds.contains(terms.committeeId());
+                && !retirementHeights.containsKey(terms.committeeId());
     }
 
     @Nullable
@@ -86,30 +96,49 @@ public final class RegistryReplica {
         return convictions.putIfAbsent(evidence.operator(), evidence) == null;
     }
 
-    void apply(Credit.Registration registration) {
+    void apply(Credit.Registration registration, long height) {
         switch (registration.operation()) {
             case Operation.RegisterReversalKey(PublicKey key) -> reversalKeysByAccount.put(registration.signer(), key);
             case Operation.RegisterOperator(OperatorRecord operator) -> joinedOperators.put(operator.key(), operator);
             case Operation.RegisterCommittee(Committee committee) -> addCommittee(committee);
-            case Operation.RetireCommittee(int committeeId) -> retiredCommitteeIds.add(committeeId);
+            case Operation.RetireCommittee(int committeeId) -> retirementHeights.putIfAbsent(committeeId, height);
             default -> throw new IllegalArgumentException("not a registry operation: " + registration.operation());
         }
     }
 
     void save(ByteWriter writer) {
-        writer.write(describe()).writeList(List.copyOf(genesisOperators)).writeVarint(reversalKeysByAccount.size());
+        writer.write(describe());
+        retirementHeights.values().forEach(writer::writeVarint);
+        writer.writeList(List.copyOf(genesisOperators)).writeVarint(reversalKeysByAccount.size());
         reversalKeysByAccount.forEach((account, key) -> writer.write(account).write(key));
     }
 
     void restore(ByteReader reader) {
         Registry registry = Registry.readFrom(reader);
         registry.committees().forEach(this::addCommittee);
-        retiredCommitteeIds.addAll(registry.retiredCommitteeIds());
+        registry.retiredCommitteeIds().forEach(committeeId -> retirementHeights.put(committeeId, reader.readVarint()));
         registry.joinedOperators().forEach(operator -> joinedOperators.put(operator.key(), operator));
         registry.convictions().forEach(evidence -> convictions.put(evidence.operator(), evidence));
         genesisOperators.addAll(SnapshotParts.readAll(reader, PublicKey::readFrom));
         SnapshotParts.readEach(
                 reader, () -> reversalKeysByAccount.put(PublicKey.readFrom(reader), PublicKey.readFrom(reader)));
+    }
+
+    private long getMaxFallbackTimeMillis(long nowMillis) {
+        return Math.addExact(nowMillis, Math.multiplyExact(MAX_LOCK_LIFETIMES, parameters.lockLifetimeMillis()));
+    }
+
+    /**
+     * A message that one partition sends in batch {@code h} reaches the others while {@code h + 1} is open. That applies
+     * to the retirement, and to a conviction in the batch that reaches the last lock's fallback time.
+     */
+    private long getLiabilityEndHeight(int committeeId) {
+        Long retirementHeight = retirementHeights.get(committeeId);
+        if (retirementHeight == null) {
+            return Long.MAX_VALUE;
+        }
+        long lastFallbackTimeMillis = getMaxFallbackTimeMillis(parameters.getBatchTimeMillis(retirementHeight + 1));
+        return parameters.getFirstHeightAtOrAfter(lastFallbackTimeMillis) + 2;
     }
 
     private void addCommittee(Committee committee) {

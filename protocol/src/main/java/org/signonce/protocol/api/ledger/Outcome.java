@@ -39,7 +39,7 @@ public enum Outcome implements Encodable {
     /** The signer lacks the authority, or its reversal key has not yet reached this partition. */
     UNAUTHORIZED(40),
     INSUFFICIENT_FUNDS(41),
-    /** The committee of a new lock is unknown or retired, or the fallback time has passed. */
+    /** The committee of a new lock is unknown or retired, or the fallback time has passed or is too distant. */
     INVALID_TERMS(42),
     ALREADY_REGISTERED(43),
     UNKNOWN_OPERATOR(44),
@@ -49,7 +49,7 @@ public enum Outcome implements Encodable {
     NOT_SETTLED(46),
     /** A reversal or refund names a spend to a new lock. */
     IRREVERSIBLE(47),
-    /** The operator is convicted, or belongs to a committee that is not retired. */
+    /** The operator is convicted, or a lock of one of its committees may still be spendable. */
     BOND_FROZEN(48),
     INVALID_EVIDENCE(49),
     /** An earlier refund of the spend has the same nonce and another amount. */
