@@ -10,19 +10,22 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
 /**
- * The locks of one narrow key range. A lock's state is stored encoded, except that the state of a busy lock stays
- * decoded, so that a spend of it does not cost time in proportion to its record count.
+ * The locks of one narrow key range. A lock is stored as a {@link LockValue}. A lock with many records that had to be
+ * read stays decoded, so that a retry or a late spend does not cost time in proportion to its record count.
  */
 final class LockSegment {
     private static final int MAX_ENCODED_RECORDS = 48;
     /** No state with more than the minimum number of exact records has a shorter encoding. */
-    private static final int MIN_COMPACTABLE_BYTES = (LockState.MIN_EXACT_RECORDS + 1) * (Hash.BYTES + 3);
+    private static final int MIN_COMPACTABLE_BYTES = (LockState.MIN_EXACT_RECORDS + 1) * LockValue.MIN_RECORD_BYTES;
+    /** A shorter value has room for another exact record. */
+    private static final int MAX_APPENDABLE_BYTES = LockState.MAX_EXACT_RECORDS * LockValue.MIN_RECORD_BYTES;
 
     /** The buffers and the change counter that all segments of a table share. */
     static final class Context {
         final NetworkId networkId;
         final long hashSeed;
         final ByteWriter writer = new ByteWriter();
+        final LockState importedState = new LockState();
         LockState scratchState = new LockState();
         long sequence;
 
@@ -61,41 +64,70 @@ final class LockSegment {
 
     /** Returns the state of {@code slot}. It is valid until the next call on any segment of the table. */
     LockState loadState(int slot) {
-        if (slots.getValueLength(slot) == 0) {
-            return decodedStates.get(slot);
+        LockState state = decodeState(slot);
+        if (state.getRecordCount() > MAX_ENCODED_RECORDS && slots.getValueLength(slot) > 0) {
+            decodedStates.put(slot, state);
+            slots.setValue(slot, context.writer.getBuffer(), 0, 0);
+            context.scratchState = new LockState();
         }
-        context.scratchState.read(createReader(slot));
-        return context.scratchState;
+        return state;
     }
 
-    /** Applies {@code change}, which returns whether it changed the state, to a lock that is created if absent. */
-    void update(LockKey key, long fallbackTimeMillis, Predicate<LockState> change) {
+    /** Adds a record by union, to a lock that is created if absent. */
+    void addRecord(SpendRecord.Range range, Hash spendId, long timeSeconds) {
+        ByteWriter writer = context.writer.reset();
+        int slot = slots.findSlot(range.lock());
+        if (slot == SlotArray.ABSENT) {
+            slot = slots.addSlot(range.lock());
+            context.scratchState.clear();
+            context.scratchState.write(writer);
+        }
+        raiseFallbackTime(slot, range.fallbackTimeMillis());
+        long gap = range.start() - slots.getNextOffset(slot);
+        int length = slots.getValueLength(slot) + writer.size();
+        if (gap < 0 || length == 0 || length >= MAX_APPENDABLE_BYTES) {
+            applyChange(slot, loadState(slot), state -> {
+                boolean added = LockValue.addNewestRecord(state, range.start(), range.end(), spendId, timeSeconds);
+                return state.compact(timeSeconds) || added;
+            });
+            return;
+        }
+        long amount = range.end() - range.start();
+        LockValue.writeAppendedRecord(writer, gap, amount, spendId, timeSeconds);
+        slots.appendToValue(slot, writer.getBuffer(), writer.size());
+        recordChange(slot, range.end(), slots.getCoveredAmount(slot) + amount);
+    }
+
+    /** Adds a lock by union. {@code reader} reads {@code page} and is past the key that {@link #writeLock} wrote. */
+    void addLock(LockKey key, ByteReader reader, byte[] page) {
+        long fallbackTimeMillis = reader.readVarint();
+        long nextOffset = reader.readVarint();
+        long amount = reader.readVarint();
+        int length = reader.readBoundedInt("lock value length", reader.getRemaining());
+        int offset = reader.getPosition();
+        reader.skip(length);
         int slot = slots.findSlot(key);
-        LockState state;
         if (slot == SlotArray.ABSENT) {
             slot = slots.addSlot(key);
-            state = context.scratchState;
-            state.clear();
-        } else {
-            state = loadState(slot);
+            slots.setValue(slot, page, offset, length);
+            recordChange(slot, nextOffset, amount);
+        } else if (!slots.hasValue(slot, page, offset, length)) {
+            LockValue.readState(new ByteReader(context.networkId, page, offset, length), context.importedState);
+            applyChange(slot, decodeState(slot), state -> {
+                boolean added = state.addAll(context.importedState);
+                // Time 0 applies the size bounds alone; the next sweep coalesces by age.
+                return state.compact(0) || added;
+            });
         }
         raiseFallbackTime(slot, fallbackTimeMillis);
-        applyChange(slot, state, change);
     }
 
-    /** Adds an absent lock from its encoded state, without decoding it. */
-    void addEncoded(LockKey key, long fallbackTimeMillis, byte[] source, int offset, int length) {
-        int slot = slots.addSlot(key);
-        raiseFallbackTime(slot, fallbackTimeMillis);
-        slots.setValue(slot, source, offset, length);
-        coveredAmount += getCoveredAmount(slot);
-        compactable |= length >= MIN_COMPACTABLE_BYTES;
-        markChanged(slot);
-    }
-
-    /** Writes the key, the fallback time and the length-prefixed state of {@code slot}. */
+    /** Writes the key, fallback time, next offset, covered amount and length-prefixed value of {@code slot}. */
     void writeLock(int slot, ByteWriter output) {
-        output.write(slots.getKey(slot)).writeVarint(slots.getFallbackTimeMillis(slot));
+        slots.getKey(slot).writeTo(output);
+        output.writeVarint(slots.getFallbackTimeMillis(slot))
+                .writeVarint(slots.getNextOffset(slot))
+                .writeVarint(slots.getCoveredAmount(slot));
         int length = slots.getValueLength(slot);
         if (length == 0) {
             decodedStates.get(slot).write(context.writer.reset());
@@ -115,7 +147,7 @@ final class LockSegment {
         for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
             if (slots.isInRange(slot, range) && slots.getFallbackTimeMillis(slot) >= summary.floorMillis()) {
                 lockCount++;
-                amount += getCoveredAmount(slot);
+                amount += slots.getCoveredAmount(slot);
             }
         }
         return summary.plus(lockCount, amount);
@@ -130,7 +162,7 @@ final class LockSegment {
         minFallbackTimeMillis = Long.MAX_VALUE;
         for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
             if (slots.isInRange(slot, range) && slots.getFallbackTimeMillis(slot) <= maxFallbackTimeMillis) {
-                coveredAmount -= getCoveredAmount(slot);
+                coveredAmount -= slots.getCoveredAmount(slot);
                 decodedStates.remove(slot);
                 removedSlots.add(slot);
             } else if (slots.isInRange(slot, keys)) {
@@ -151,30 +183,34 @@ final class LockSegment {
         for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
             int length = slots.getValueLength(slot);
             if (slots.isInRange(slot, keys) && (length == 0 || length >= MIN_COMPACTABLE_BYTES)) {
-                applyChange(slot, loadState(slot), state -> state.compact(nowSeconds));
+                applyChange(slot, decodeState(slot), state -> state.compact(nowSeconds));
             }
         }
     }
 
+    /** Like {@link #loadState}, for a rare access that should leave an encoded lock encoded. */
+    private LockState decodeState(int slot) {
+        int length = slots.getValueLength(slot);
+        if (length == 0) {
+            return decodedStates.get(slot);
+        }
+        LockValue.readState(
+                new ByteReader(context.networkId, slots.getArena(), slots.getValueOffset(slot), length),
+                context.scratchState);
+        return context.scratchState;
+    }
+
+    /** Applies {@code change}, which returns whether it changed {@code state}. */
     private void applyChange(int slot, LockState state, Predicate<LockState> change) {
-        long oldAmount = state.getCoveredAmount();
         boolean changed = change.test(state);
         compactable |= state.getRecordCount() > LockState.MIN_EXACT_RECORDS;
         if (changed) {
-            coveredAmount += state.getCoveredAmount() - oldAmount;
-            storeState(slot, state);
-            markChanged(slot);
-        }
-    }
-
-    private void storeState(int slot, LockState state) {
-        if (state.getRecordCount() <= MAX_ENCODED_RECORDS) {
-            decodedStates.remove(slot);
-            state.write(context.writer.reset());
-            slots.setValue(slot, context.writer.getBuffer(), 0, context.writer.size());
-        } else if (decodedStates.put(slot, state) == null) {
-            slots.setValue(slot, context.writer.getBuffer(), 0, 0);
-            context.scratchState = new LockState();
+            if (slots.getValueLength(slot) > 0 || state.getRecordCount() <= MAX_ENCODED_RECORDS) {
+                decodedStates.remove(slot);
+                state.write(context.writer.reset());
+                slots.setValue(slot, context.writer.getBuffer(), 0, context.writer.size());
+            }
+            recordChange(slot, state.getNextOffset(), state.getCoveredAmount());
         }
     }
 
@@ -185,19 +221,11 @@ final class LockSegment {
         }
     }
 
-    private void markChanged(int slot) {
+    private void recordChange(int slot, long nextOffset, long lockAmount) {
+        coveredAmount += lockAmount - slots.getCoveredAmount(slot);
+        slots.setTotals(slot, nextOffset, lockAmount);
+        compactable |= slots.getValueLength(slot) >= MIN_COMPACTABLE_BYTES;
         maxSequence = ++context.sequence;
         slots.setSequence(slot, maxSequence);
-    }
-
-    private long getCoveredAmount(int slot) {
-        return slots.getValueLength(slot) == 0
-                ? decodedStates.get(slot).getCoveredAmount()
-                : LockState.readCoveredAmount(createReader(slot));
-    }
-
-    private ByteReader createReader(int slot) {
-        return new ByteReader(
-                context.networkId, slots.getArena(), slots.getValueOffset(slot), slots.getValueLength(slot));
     }
 }

@@ -125,7 +125,6 @@ public final class LockState {
         return changed;
     }
 
-    /** Writes the covered amount first, so that {@link #readCoveredAmount} need not decode the rest. */
     void write(ByteWriter writer) {
         writer.writeVarint(coveredAmount).write(intervals).writeVarint(recordCount);
         writer.writeVarint(recordCount == 0 ? 0 : oldestSeconds);
@@ -159,10 +158,6 @@ public final class LockState {
                 records[base + word] = reader.readLong();
             }
         }
-    }
-
-    static long readCoveredAmount(ByteReader reader) {
-        return reader.readVarint();
     }
 
     /** Adds an interval, which absorbs every record that it overlaps. */

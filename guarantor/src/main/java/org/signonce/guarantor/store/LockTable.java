@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
 /**
@@ -18,8 +19,8 @@ import org.signonce.protocol.crypto.NetworkId;
  * scan of a range visits only that range. Each change has a sequence number, from which a copy finds its delta.
  */
 public final class LockTable {
-    /** Gives 4,096 segments for each committee. */
-    private static final int SEGMENT_KEY_BITS = 20;
+    /** Gives 1,024 segments for each committee. */
+    private static final int SEGMENT_KEY_BITS = 22;
 
     private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 18;
 
@@ -28,7 +29,6 @@ public final class LockTable {
     private final LockSegment.Context context;
     private final Long2ObjectOpenHashMap<LockSegment> segmentsById = new Long2ObjectOpenHashMap<>();
     private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();
-    private final LockState importedState = new LockState();
     /** Keeps the compiler from removing the loads of {@link #prefetchLocks}. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchChecksum;
@@ -44,12 +44,25 @@ public final class LockTable {
 
     /** Returns the state of a lock, valid until the next call on this table, or null if it has no record. */
     public @Nullable LockState findLock(LockKey key) {
+        return findLock(key, 0);
+    }
+
+    /** Returns null, without decoding the lock, if it has no recorded coin at or above {@code minOffset}. */
+    private @Nullable LockState findLock(LockKey key, long minOffset) {
         LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
         if (segment == null) {
             return null;
         }
         int slot = segment.getSlots().findSlot(key);
-        return slot == SlotArray.ABSENT ? null : segment.loadState(slot);
+        return slot == SlotArray.ABSENT || segment.getSlots().getNextOffset(slot) <= minOffset
+                ? null
+                : segment.loadState(slot);
+    }
+
+    /** Returns the state of the lock if {@code range} of spend {@code spendId} conflicts with it, otherwise null. */
+    public @Nullable LockState findConflictingLock(SpendRecord.Range range, Hash spendId) {
+        LockState state = findLock(range.lock(), range.start());
+        return state != null && state.conflictsWith(range.start(), range.end(), spendId) ? state : null;
     }
 
     public boolean containsLock(LockKey key) {
@@ -75,7 +88,7 @@ public final class LockTable {
                     spends.get(index).ranges().getFirst().lock());
         }
         for (int index = 0; index < count; index++) {
-            positions[index] = arrays[index].peekValueOffset(positions[index]);
+            positions[index] = arrays[index].peekValueEnd(positions[index]);
         }
         for (int index = 0; index < count; index++) {
             byte[] arena = arrays[index].getArena();
@@ -85,12 +98,7 @@ public final class LockTable {
 
     public void addSpend(SpendRecord spend, long timeSeconds) {
         for (SpendRecord.Range range : spend.ranges()) {
-            getOrCreateSegment(range.lock()).update(range.lock(), range.fallbackTimeMillis(), state -> {
-                // A clock that is behind must not make the newest record look like the oldest.
-                long recordSeconds = Math.max(timeSeconds, state.getLastRecordSeconds());
-                boolean added = state.addRecord(range.start(), range.end(), spend.spendId(), recordSeconds);
-                return state.compact(timeSeconds) || added;
-            });
+            getOrCreateSegment(range.lock()).addRecord(range, spend.spendId(), timeSeconds);
         }
     }
 
@@ -99,20 +107,7 @@ public final class LockTable {
         ByteReader reader = new ByteReader(context.networkId, locks.content());
         for (int count = 0; count < locks.lockCount(); count++) {
             LockKey key = LockKey.readFrom(reader);
-            long fallbackTimeMillis = reader.readVarint();
-            int length = reader.readBoundedInt("lock state length", reader.getRemaining());
-            LockSegment segment = getOrCreateSegment(key);
-            if (segment.getSlots().findSlot(key) == SlotArray.ABSENT) {
-                segment.addEncoded(key, fallbackTimeMillis, locks.content(), reader.getPosition(), length);
-                reader.skip(length);
-            } else {
-                importedState.read(reader);
-                segment.update(key, fallbackTimeMillis, state -> {
-                    boolean added = state.addAll(importedState);
-                    // Time 0 applies the size bounds alone; the next sweep coalesces by age.
-                    return state.compact(0) || added;
-                });
-            }
+            getOrCreateSegment(key).addLock(key, reader, locks.content());
         }
     }
 

@@ -13,19 +13,51 @@ public sealed interface LogEntry extends Encodable {
     int FORMAT_VERSION = 1;
 
     /** One group commit of a primary. {@code timeSeconds} is its wall clock. */
-    record Spends(long floorMillis, long timeSeconds, List<SpendRecord> spends) implements LogEntry {
+    final class Spends implements LogEntry {
         private static final int TAG = 1;
 
+        private final long floorMillis;
+        private final long timeSeconds;
+        private final List<SpendRecord> spends;
+        /** The same bytes go to the primary's log, to the backups and to their logs. */
+        private final byte[] encoded;
+
+        public Spends(long floorMillis, long timeSeconds, List<SpendRecord> spends) {
+            this.floorMillis = floorMillis;
+            this.timeSeconds = timeSeconds;
+            this.spends = spends;
+            Encodable fields = writer ->
+                    writer.writeVarint(floorMillis).writeVarint(timeSeconds).writeList(spends);
+            encoded = fields.encode();
+        }
+
+        private Spends(ByteReader reader) {
+            int startPosition = reader.getPosition();
+            floorMillis = reader.readVarint();
+            timeSeconds = reader.readVarint();
+            spends = reader.readList("spend count", Integer.MAX_VALUE, SpendRecord::readFrom);
+            encoded = reader.copySince(startPosition);
+        }
+
         public static Spends readFrom(ByteReader reader) {
-            return new Spends(
-                    reader.readVarint(),
-                    reader.readVarint(),
-                    reader.readList("spend count", Integer.MAX_VALUE, SpendRecord::readFrom));
+            return new Spends(reader);
+        }
+
+        public long floorMillis() {
+            return floorMillis;
+        }
+
+        public long timeSeconds() {
+            return timeSeconds;
+        }
+
+        public List<SpendRecord> spends() {
+            return spends;
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeVarint(floorMillis).writeVarint(timeSeconds).writeList(spends);
+            writer.writeRaw(encoded);
         }
     }
 

@@ -20,12 +20,12 @@ final class SlotArray {
     /** The arena offset in the high half and the length in the low half. */
     private static final int LOCATION = 5;
 
-    private static final int STRIDE = 6;
+    private static final int NEXT_OFFSET = 6;
+    private static final int COVERED_AMOUNT = 7;
+    private static final int STRIDE = 8;
     private static final long FREE_PARTITION_KEY = -1;
     /** Capacity for 1, 2, 4, 8, 12 and 16 records, so that a growing value moves five times and not with each record. */
-    private static final int[] SMALL_CAPACITIES = {0, 48, 96, 176, 320, 480, 640};
-
-    private static final int LARGE_ALIGNMENT_BYTES = 256;
+    private static final int[] SMALL_CAPACITIES = {0, 48, 96, 176, 336, 496, 656};
 
     /** Keeps an owner who chooses lock IDs from choosing their index positions. */
     private final long hashSeed;
@@ -78,9 +78,11 @@ final class SlotArray {
         return index[hash(key.idHigh(), key.idLow()) & (index.length - 1)] - 1;
     }
 
-    /** Returns the value offset of {@code slot}, or 0. It reads both ends of the slot, which may span two cache lines. */
-    int peekValueOffset(int slot) {
-        return slot != ABSENT && get(slot, PARTITION_KEY) != FREE_PARTITION_KEY ? getValueOffset(slot) : 0;
+    /** Returns the end of the value of {@code slot}, or 0. It reads both cache lines that the slot may span. */
+    int peekValueEnd(int slot) {
+        return slot != ABSENT && (get(slot, PARTITION_KEY) | get(slot, COVERED_AMOUNT)) >= 0
+                ? getValueOffset(slot) + getValueLength(slot)
+                : 0;
     }
 
     /** Adds an absent key with an empty value and returns its slot. */
@@ -111,7 +113,7 @@ final class SlotArray {
         }
         rebuildIndex(index.length);
         if (liveBytes < arena.length / 2) {
-            compactArena(0);
+            compactArena();
         }
     }
 
@@ -140,6 +142,19 @@ final class SlotArray {
         set(slot, SEQUENCE, sequence);
     }
 
+    long getNextOffset(int slot) {
+        return get(slot, NEXT_OFFSET);
+    }
+
+    long getCoveredAmount(int slot) {
+        return get(slot, COVERED_AMOUNT);
+    }
+
+    void setTotals(int slot, long nextOffset, long coveredAmount) {
+        set(slot, NEXT_OFFSET, nextOffset);
+        set(slot, COVERED_AMOUNT, coveredAmount);
+    }
+
     /** Returns the array that holds the values; it is valid until the next change. */
     byte[] getArena() {
         return arena;
@@ -153,29 +168,49 @@ final class SlotArray {
         return (int) get(slot, LOCATION);
     }
 
-    void setValue(int slot, byte[] source, int sourceOffset, int length) {
+    boolean hasValue(int slot, byte[] source, int sourceOffset, int length) {
         int offset = getValueOffset(slot);
-        int oldCapacity = getCapacity(getValueLength(slot));
-        liveBytes -= oldCapacity;
-        if (getCapacity(length) > oldCapacity) {
-            set(slot, LOCATION, 0);
-            if (arena.length - arenaEnd < getCapacity(length)) {
-                compactArena(getCapacity(length));
-            }
-            offset = arenaEnd;
-            arenaEnd += getCapacity(length);
-        }
-        liveBytes += getCapacity(length);
-        System.arraycopy(source, sourceOffset, arena, offset, length);
-        set(slot, LOCATION, (long) offset << 32 | length);
+        return Arrays.equals(arena, offset, offset + getValueLength(slot), source, sourceOffset, sourceOffset + length);
     }
 
-    private void compactArena(int requiredBytes) {
-        byte[] newArena = new byte[Math.addExact(liveBytes + requiredBytes, liveBytes / 3)];
+    void setValue(int slot, byte[] source, int sourceOffset, int length) {
+        int offset = resizeValue(slot, length, 0);
+        System.arraycopy(source, sourceOffset, arena, offset, length);
+    }
+
+    /** Appends the first {@code length} bytes of {@code source} to the value of {@code slot}. */
+    void appendToValue(int slot, byte[] source, int length) {
+        int oldLength = getValueLength(slot);
+        int offset = resizeValue(slot, oldLength + length, oldLength);
+        System.arraycopy(source, 0, arena, offset + oldLength, length);
+    }
+
+    /** Returns the new offset of the value, of which the first {@code keptLength} bytes are preserved. */
+    private int resizeValue(int slot, int length, int keptLength) {
+        int offset = getValueOffset(slot);
+        int oldCapacity = getCapacity(getValueLength(slot));
+        int capacity = getCapacity(length);
+        liveBytes += capacity - oldCapacity;
+        if (capacity > oldCapacity) {
+            byte[] oldArena = arena;
+            if (arena.length - arenaEnd < capacity) {
+                set(slot, LOCATION, 0);
+                compactArena();
+            }
+            System.arraycopy(oldArena, offset, arena, arenaEnd, keptLength);
+            offset = arenaEnd;
+            arenaEnd += capacity;
+        }
+        set(slot, LOCATION, (long) offset << 32 | length);
+        return offset;
+    }
+
+    private void compactArena() {
+        byte[] newArena = new byte[Math.addExact(liveBytes, liveBytes / 2)];
         arenaEnd = 0;
         for (int slot = 0; slot < slotLimit; slot++) {
             int length = getValueLength(slot);
-            System.arraycopy(arena, length == 0 ? 0 : getValueOffset(slot), newArena, arenaEnd, length);
+            System.arraycopy(arena, getValueOffset(slot), newArena, arenaEnd, length);
             set(slot, LOCATION, (long) arenaEnd << 32 | length);
             arenaEnd += getCapacity(length);
         }
@@ -210,7 +245,9 @@ final class SlotArray {
                 return capacity;
             }
         }
-        return (length + LARGE_ALIGNMENT_BYTES - 1) & -LARGE_ALIGNMENT_BYTES;
+        // Geometric steps keep the cost of an append constant.
+        int alignment = Integer.highestOneBit(length) / 2;
+        return (length + alignment - 1) & -alignment;
     }
 
     private long get(int slot, int field) {

@@ -1,6 +1,5 @@
 package org.signonce.guarantor.store;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Input;
@@ -28,10 +27,8 @@ public record SpendRecord(Hash spendId, List<Range> ranges) implements Encodable
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.write(lock)
-                    .writeVarint(fallbackTimeMillis)
-                    .writeVarint(start)
-                    .writeVarint(end - start);
+            lock.writeTo(writer);
+            writer.writeVarint(fallbackTimeMillis).writeVarint(start).writeVarint(end - start);
         }
     }
 
@@ -41,23 +38,32 @@ public record SpendRecord(Hash spendId, List<Range> ranges) implements Encodable
 
     public static SpendRecord of(Payment payment) {
         Spend spend = payment.spend();
-        List<Range> ranges = new ArrayList<>(spend.inputs().size());
+        Range[] ranges = new Range[spend.inputs().size()];
         for (int index = 0; index < spend.inputs().size(); index++) {
             Input input = spend.inputs().get(index);
             long fallbackTimeMillis = payment.locks().get(index).lock().fallbackTimeMillis();
-            ranges.add(new Range(
-                    LockKey.of(spend.partitionKey(), input.lockId()), fallbackTimeMillis, input.offset(), input.end()));
+            ranges[index] = new Range(
+                    LockKey.of(spend.partitionKey(), input.lockId()), fallbackTimeMillis, input.offset(), input.end());
         }
-        return new SpendRecord(spend.id(), ranges);
+        return new SpendRecord(spend.id(), List.of(ranges));
     }
 
     static SpendRecord readFrom(ByteReader reader) {
-        return new SpendRecord(
-                Hash.readFrom(reader), reader.readList("range count", Spend.MAX_INPUTS, Range::readFrom));
+        Hash spendId = Hash.readFrom(reader);
+        Range[] ranges = new Range[reader.readCount("range count", Spend.MAX_INPUTS)];
+        for (int index = 0; index < ranges.length; index++) {
+            ranges[index] = Range.readFrom(reader);
+        }
+        return new SpendRecord(spendId, List.of(ranges));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.write(spendId).writeList(ranges);
+        // Direct calls, because those inside ByteWriter's generic methods are megamorphic.
+        spendId.writeTo(writer);
+        writer.writeVarint(ranges.size());
+        for (Range range : ranges) {
+            range.writeTo(writer);
+        }
     }
 }

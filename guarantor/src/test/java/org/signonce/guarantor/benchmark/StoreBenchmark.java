@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.store.Checkpointer;
-import org.signonce.guarantor.store.LockState;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.SpendRecord;
@@ -120,9 +119,7 @@ public final class StoreBenchmark {
             environment.<Boolean>await(callback -> {
                 store.getTable().prefetchLocks(spends);
                 for (SpendRecord spend : spends) {
-                    SpendRecord.Range range = spend.ranges().getFirst();
-                    LockState state = store.getTable().findLock(range.lock());
-                    if (state != null && state.conflictsWith(range.start(), range.end(), spend.spendId())) {
+                    if (store.getTable().findConflictingLock(spend.ranges().getFirst(), spend.spendId()) != null) {
                         throw new IllegalStateException("unexpected conflict for " + spend);
                     }
                     store.getTable().addSpend(spend, 0);

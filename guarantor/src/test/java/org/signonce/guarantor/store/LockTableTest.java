@@ -16,7 +16,7 @@ import org.signonce.protocol.crypto.NetworkId;
 class LockTableTest {
     private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
     /** Spans four segments. */
-    private static final long KEY_LIMIT = 4 << 20;
+    private static final long KEY_LIMIT = 4 << 22;
 
     private final Random random = new Random(1);
     private final LockTable source = new LockTable(NETWORK_ID, 1);
@@ -28,7 +28,7 @@ class LockTableTest {
 
     @Test
     void copiesARangeWhileItChangesAndThenOnlyTheChanges() {
-        KeyRange range = new KeyRange(300_000, 3_000_000);
+        KeyRange range = new KeyRange(1_200_000, 12_000_000);
         addRandomSpends(20_000);
         long firstSequence = source.getSequence();
 
@@ -44,7 +44,7 @@ class LockTableTest {
 
     @Test
     void sweepsOnlyLocksOfTheRangeBelowTheFloorAndReusesTheirSlots() {
-        KeyRange range = new KeyRange(300_000, 3_000_000);
+        KeyRange range = new KeyRange(1_200_000, 12_000_000);
         addRandomSpends(20_000);
 
         for (KeyRange remaining = range; remaining != null; ) {
@@ -61,7 +61,7 @@ class LockTableTest {
 
     @Test
     void removesARangeThatEndsInsideASegment() {
-        KeyRange range = new KeyRange(300_000, 3_000_000);
+        KeyRange range = new KeyRange(1_200_000, 12_000_000);
         addRandomSpends(10_000);
 
         source.removeRange(range);
@@ -69,7 +69,43 @@ class LockTableTest {
         assertOffsets(source, key -> !range.contains(key.partitionKey()));
     }
 
-    /** A tenth of the spends are of the first lock, whose state then stays decoded. */
+    /** Mixes appended, late, repeated and conflicting records, and compares each answer with a plain state's. */
+    @Test
+    void answersLikeADecodedStateInAnyArrivalOrder() {
+        for (LockKey key : keys.subList(0, 50)) {
+            LockState expected = new LockState();
+            int lateShare = random.nextInt(1, 100);
+            for (int count = 0; count < 120; count++) {
+                long start = random.nextInt(lateShare) == 0
+                        ? random.nextLong(expected.getNextOffset() + 1)
+                        : expected.getNextOffset() + random.nextInt(3);
+                SpendRecord.Range range = new SpendRecord.Range(key, 100, start, start + random.nextInt(1, 3));
+                Hash spendId = new Hash(start, 0, 0, random.nextInt(2));
+
+                assertThat(source.findConflictingLock(range, spendId) != null)
+                        .isEqualTo(expected.conflictsWith(range.start(), range.end(), spendId));
+
+                source.addSpend(new SpendRecord(spendId, List.of(range)), 0);
+                expected.addRecord(range.start(), range.end(), spendId, 0);
+                expected.compact(0);
+            }
+            copyPass(KeyRange.ALL, 0, () -> {});
+            assertThat(target.findLock(key).getCoveredAmount()).isEqualTo(expected.getCoveredAmount());
+            assertThat(target.summarize(KeyRange.ALL, 0)).isEqualTo(source.summarize(KeyRange.ALL, 0));
+        }
+    }
+
+    @Test
+    void boundsTheAppendedRecordsOfOneLock() {
+        for (long offset = 0; offset < 3 * LockState.MAX_EXACT_RECORDS; offset++) {
+            SpendRecord.Range range = new SpendRecord.Range(keys.getFirst(), 100, offset, offset + 1);
+            source.addSpend(new SpendRecord(Hash.createRandom(random), List.of(range)), 0);
+        }
+
+        assertThat(source.findLock(keys.getFirst()).getRecordCount()).isLessThanOrEqualTo(LockState.MAX_EXACT_RECORDS);
+    }
+
+    /** A tenth of the spends are of the first lock. */
     private void addRandomSpends(int spendCount) {
         for (int count = 0; count < spendCount; count++) {
             LockKey key = keys.get(random.nextInt(10) == 0 ? 0 : random.nextInt(keys.size()));

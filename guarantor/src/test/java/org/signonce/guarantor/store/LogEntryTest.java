@@ -33,11 +33,11 @@ class LogEntryTest {
     void encodesLockStates() {
         LockTable table = new LockTable(NETWORK_ID, 0);
         table.addSpend(SPEND, 3);
-        String stateHex = "0a" + "00" + "01" + "03" + "090a00" + SPEND_ID_HEX;
+        String stateHex = "00000000" + "090a03" + SPEND_ID_HEX;
 
         assertEncoding(
                 table.readPage(KeyRange.ALL, 0, ScanCursor.START, 1_000, 2).locks(),
-                "0102" + "02013a" + LOCK_KEY_HEX + "0827" + stateHex);
+                "0102" + "02013c" + LOCK_KEY_HEX + "08130a27" + stateHex);
     }
 
     @Test
