@@ -16,7 +16,31 @@ import org.signonce.runtime.config.AtomicFiles;
 record RaftDirectory(Path root, UUID groupId) {
     /** Makes the names of the log segments and of the term and vote file durable. */
     void syncLogDirectory() throws IOException {
-        AtomicFiles.syncPath(root.resolve(groupId.toString()).resolve("current"));
+        AtomicFiles.syncPath(getLogDirectory());
+    }
+
+    /** Ratis formats a missing directory, and the peer would then vote under its old ID without its votes and log. */
+    void requireLogIfFormatted() throws IOException {
+        Path termFile = getLogDirectory().resolve("raft-meta");
+        if (Files.exists(getMarkerFile()) && !Files.exists(termFile)) {
+            throw new IOException("%s is missing; run 'signonce init' on an empty data directory to join as a new peer"
+                    .formatted(termFile));
+        }
+    }
+
+    /** Records, outside Ratis's directory, that Ratis has formatted it. The formatting must be durable. */
+    void markFormatted() {
+        if (!Files.exists(getMarkerFile())) {
+            AtomicFiles.writePrivate(getMarkerFile(), "");
+        }
+    }
+
+    private Path getMarkerFile() {
+        return root.resolveSibling(root.getFileName() + ".formatted");
+    }
+
+    private Path getLogDirectory() {
+        return root.resolve(groupId.toString()).resolve("current");
     }
 
     /** Makes every file and directory durable, including the entry of the root itself. */

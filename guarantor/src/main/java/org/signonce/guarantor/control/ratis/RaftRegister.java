@@ -1,7 +1,6 @@
 package org.signonce.guarantor.control.ratis;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +25,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.function.CheckedBiFunction;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,7 @@ final class RaftRegister {
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(5);
 
-    private record Running(RaftServer server, RaftServer.Division division) {}
+    private record Running(RaftServer server, RaftServer.Division division, RaftReceiver receiver) {}
 
     private final Environment environment;
     private final Endpoint endpoint;
@@ -65,7 +65,6 @@ final class RaftRegister {
             Thread.ofPlatform().name("shard-map-", 0).daemon().factory());
     private volatile @Nullable Running running;
     private volatile boolean stopped;
-    private volatile long syncedTerm = -1;
 
     /**
      * Creates a register that is not yet started.
@@ -93,25 +92,10 @@ final class RaftRegister {
     }
 
     void start() {
-        serve(RaftMethods.REQUEST_VOTE, request -> request.getServerRequest(), (server, request) -> {
-            var reply = server.requestVote(request);
-            directory.syncLogDirectory();
-            return reply;
-        });
-        serve(RaftMethods.APPEND_ENTRIES, request -> request.getServerRequest(), (server, request) -> {
-            var reply = server.appendEntries(request);
-            if (reply.getTerm() != syncedTerm) {
-                directory.syncLogDirectory();
-                syncedTerm = reply.getTerm();
-            }
-            return reply;
-        });
-        serve(RaftMethods.INSTALL_SNAPSHOT, request -> request.getServerRequest(), (server, request) -> {
-            var reply = server.installSnapshot(request);
-            directory.syncAll();
-            return reply;
-        });
-        serve(RaftMethods.START_ELECTION, request -> request.getServerRequest(), RaftServer::startLeaderElection);
+        serve(RaftMethods.REQUEST_VOTE, request -> request.getServerRequest(), RaftReceiver::requestVote);
+        serve(RaftMethods.APPEND_ENTRIES, request -> request.getServerRequest(), RaftReceiver::appendEntries);
+        serve(RaftMethods.INSTALL_SNAPSHOT, request -> request.getServerRequest(), RaftReceiver::installSnapshot);
+        serve(RaftMethods.START_ELECTION, request -> request.getServerRequest(), RaftReceiver::startElection);
         supervise();
     }
 
@@ -216,7 +200,7 @@ final class RaftRegister {
             return;
         }
         closeServer();
-        Files.createDirectories(directory.root());
+        directory.requireLogIfFormatted();
         var transport = new RaftTransport(
                 environment, endpoint, directory, settings.electionTimeout().multipliedBy(2));
         RaftServer server = RaftServer.newBuilder()
@@ -229,7 +213,25 @@ final class RaftRegister {
                         directory, value -> environment.execute(() -> onValue.accept(value)), environment::halt))
                 .build();
         server.start();
-        running = new Running(server, server.getDivision(group.getGroupId()));
+        try {
+            RaftServer.Division division = server.getDivision(group.getGroupId());
+            requireSnapshotBeforeLog(division);
+            directory.markFormatted();
+            var receiver = new RaftReceiver(division, directory, settings.electionTimeout(), environment::halt);
+            running = new Running(server, division, receiver);
+        } catch (IOException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    /** Ratis skips a snapshot that it cannot read. The peer could then lead, but never apply an entry. */
+    private static void requireSnapshotBeforeLog(RaftServer.Division division) throws IOException {
+        long startIndex = division.getRaftLog().getStartIndex();
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        if (startIndex > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
+            throw new IOException("no readable snapshot covers the log entries before index " + startIndex);
+        }
     }
 
     private void closeServer() throws IOException {
@@ -243,14 +245,14 @@ final class RaftRegister {
     private <Q, R> void serve(
             Method<Q, R> method,
             Function<Q, RaftRpcRequestProto> getHeader,
-            CheckedBiFunction<RaftServer, Q, R, IOException> handler) {
+            CheckedBiFunction<RaftReceiver, Q, R, IOException> handler) {
         environment.getNetwork().register(method, (caller, request, responder) -> {
             // Ratis ignores the addressee, so a node with a new disk would answer for the peer that it replaces.
             if (!getHeader.apply(request).getReplyId().equals(peerId.toByteString())) {
                 responder.fail(ErrorCode.NOT_FOUND, "this node now runs peer " + peerId);
                 return;
             }
-            runOnPool(server -> CompletableFuture.completedFuture(handler.apply(server, request)), result -> {
+            runOnPool(peer -> CompletableFuture.completedFuture(handler.apply(peer.receiver(), request)), result -> {
                 switch (result) {
                     case CallResult.Success<R>(R response) -> responder.respond(response);
                     case CallResult.Failure<R> failure -> responder.fail(failure.code(), failure.message());
@@ -262,7 +264,7 @@ final class RaftRegister {
     private void submit(
             CheckedFunction<RaftServer, CompletableFuture<RaftClientReply>, IOException> operation,
             Consumer<CallResult<RaftClientReply>> callback) {
-        runOnPool(server -> operation.apply(server).thenApply(RaftRegister::requireSuccess), callback);
+        runOnPool(peer -> operation.apply(peer.server()).thenApply(RaftRegister::requireSuccess), callback);
     }
 
     private static RaftClientReply requireSuccess(RaftClientReply reply) {
@@ -273,8 +275,7 @@ final class RaftRegister {
     }
 
     private <R> void runOnPool(
-            CheckedFunction<RaftServer, CompletableFuture<R>, IOException> operation,
-            Consumer<CallResult<R>> callback) {
+            CheckedFunction<Running, CompletableFuture<R>, IOException> operation, Consumer<CallResult<R>> callback) {
         CompletableFuture<R> future;
         try {
             future = CompletableFuture.completedFuture(operation).thenComposeAsync(this::applyToServer, pool);
@@ -289,13 +290,13 @@ final class RaftRegister {
     }
 
     private <R> CompletableFuture<R> applyToServer(
-            CheckedFunction<RaftServer, CompletableFuture<R>, IOException> operation) {
+            CheckedFunction<Running, CompletableFuture<R>, IOException> operation) {
         Running current = running;
         try {
             if (current == null) {
                 throw new IOException("the consensus server is not running");
             }
-            return operation.apply(current.server());
+            return operation.apply(current);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }

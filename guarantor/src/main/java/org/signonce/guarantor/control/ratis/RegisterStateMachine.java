@@ -1,6 +1,7 @@
 package org.signonce.guarantor.control.ratis;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,8 +91,15 @@ final class RegisterStateMachine extends BaseStateMachine {
                         IOException.class);
     }
 
+    /** Ratis calls this before it replaces the snapshots with one from the leader, which it has not synced. */
     @Override
     public void pause() {
+        try {
+            directory.syncAll();
+        } catch (IOException e) {
+            onFatalError.accept("a received shard map snapshot could not be written", e);
+            throw new UncheckedIOException(e);
+        }
         getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING);
         getLifeCycle().compareAndTransition(LifeCycle.State.PAUSING, LifeCycle.State.PAUSED);
     }
@@ -109,7 +117,14 @@ final class RegisterStateMachine extends BaseStateMachine {
     @Override
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        Value proposal = Value.decode(entry.getStateMachineLogEntry().getLogData());
+        Value proposal;
+        try {
+            proposal = Value.decode(entry.getStateMachineLogEntry().getLogData());
+        } catch (RuntimeException e) {
+            // Ratis would only close its server, and the node would reopen it at the same entry without end.
+            onFatalError.accept("shard map log entry %d cannot be decoded".formatted(entry.getIndex()), e);
+            throw e;
+        }
         boolean isFirstValue = value.version() == 0 && proposal.version() > 0;
         boolean stored = isFirstValue || proposal.version() == value.version() + 1;
         if (stored) {

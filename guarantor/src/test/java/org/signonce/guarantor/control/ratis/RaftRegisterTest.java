@@ -1,0 +1,229 @@
+package org.signonce.guarantor.control.ratis;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.tls.CertificateAuthority;
+
+/** One real Ratis follower, n0, to which the test sends the messages of the leaders n1 and n2. */
+@Timeout(value = 3, unit = MINUTES)
+class RaftRegisterTest {
+    private static final String LOG_WORKER_START = "SegmentedRaftLogWorker.runWorker";
+    private static final String APPEND_SUBMITTED = "RaftServerImpl.appendEntries.logComplete";
+    private static final int SNAPSHOT_INTERVAL_ENTRIES = 2;
+    private static final RaftSettings SETTINGS =
+            new RaftSettings(Duration.ofMillis(300), Duration.ofMinutes(1), SNAPSHOT_INTERVAL_ENTRIES);
+    private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate("operator");
+    private static final UUID GROUP_ID = new UUID(1, 2);
+
+    @TempDir
+    Path dataDirectory;
+
+    private final AtomicLong appliedVersion = new AtomicLong();
+    private final CompletableFuture<Void> diskAvailable = new CompletableFuture<>();
+    private ProductionEnvironment environment;
+    private RaftRegister register;
+    private Endpoint endpoint;
+    private List<Voter> voters;
+
+    @AfterEach
+    void stopFollower() {
+        diskAvailable.complete(null);
+        CodeInjectionForTesting.remove(LOG_WORKER_START);
+        CodeInjectionForTesting.remove(APPEND_SUBMITTED);
+        register.close();
+        environment.close();
+    }
+
+    @Test
+    void storesTheEntriesThatItAcknowledgesWhileAnEarlierLeadersWriteIsStalled() throws Exception {
+        var submittedCount = new AtomicLong();
+        CodeInjectionForTesting.put(LOG_WORKER_START, (_, _, _) -> diskAvailable.join() == null);
+        CodeInjectionForTesting.put(APPEND_SUBMITTED, (_, _, _) -> submittedCount.incrementAndGet() > 0);
+        startFollower();
+        appendUntilAnswered(createAppend(1, null, -1));
+        submittedCount.set(0);
+        var _ = sendAppend(createAppend(1, null, -1, createEntry(1, 0, encodeValue(1))));
+        waitUntil(() -> submittedCount.get() == 1);
+
+        LogEntryProto lastEntry = createEntry(2, 1, encodeValue(8));
+        var replacement = createAppend(2, null, -1, createEntry(2, 0, encodeValue(7)), lastEntry);
+        var reply = sendAppend(replacement);
+        waitUntil(() -> submittedCount.get() == 2 || reply.isDone());
+        diskAvailable.complete(null);
+        if (!(reply.get() instanceof CallResult.Success<?>)) {
+            appendUntilAnswered(replacement);
+        }
+
+        assertThat(appendUntilAnswered(createAppend(2, lastEntry, 1))).isEqualTo(AppendResult.SUCCESS);
+        waitUntil(() -> appliedVersion.get() == 8);
+    }
+
+    @Test
+    void haltsAtAnEntryOfAnUnknownFormatVersion() throws Exception {
+        startFollower();
+        appendUntilAnswered(createAppend(1, null, -1));
+
+        var _ = sendAppend(createAppend(1, null, 0, createEntry(1, 0, ByteString.copyFrom(new byte[] {9}))));
+
+        assertHalted("format version 9");
+    }
+
+    @Test
+    void haltsInsteadOfFollowingALeaderWhoseTermItCouldNotStore() throws Exception {
+        startFollower();
+        appendUntilAnswered(createAppend(1, null, -1));
+        Files.createDirectories(dataDirectory.resolve("shard-map/" + GROUP_ID + "/current/raft-meta.tmp/obstacle"));
+
+        assertThatThrownBy(() -> appendUntilAnswered(createAppend(2, null, -1)))
+                .hasStackTraceContaining("could not store term 2");
+    }
+
+    @Test
+    void refusesToStartWithoutTheLogThatItOnceHad() throws Exception {
+        startFollower();
+        appendUntilAnswered(createAppend(1, null, -1, createEntry(1, 0, encodeValue(1))));
+        stopFollower();
+        FileUtils.deleteFully(dataDirectory.resolve("shard-map"));
+
+        startFollower();
+
+        assertHalted("is missing");
+    }
+
+    @Test
+    void refusesToStartWithAPurgedLogAndNoReadableSnapshot() throws Exception {
+        startFollower();
+        LogEntryProto previous = null;
+        // Each term starts a segment, and only whole segments are purged.
+        for (int index = 0; index < 3 * SNAPSHOT_INTERVAL_ENTRIES; index++) {
+            LogEntryProto entry = createEntry(index + 1, index, encodeValue(index + 1));
+            appendUntilAnswered(createAppend(index + 1, previous, index, entry));
+            previous = entry;
+        }
+        waitUntil(() -> !Files.exists(dataDirectory.resolve("shard-map/" + GROUP_ID + "/current/log_0-0")));
+        stopFollower();
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            for (Path path :
+                    paths.filter(file -> file.toString().endsWith(".md5")).toList()) {
+                Files.writeString(path, "damaged");
+            }
+        }
+
+        startFollower();
+
+        assertHalted("no readable snapshot");
+    }
+
+    private void startFollower() {
+        environment = ProductionEnvironment.builder("n0", new NetworkId(Hash.ZERO))
+                .setIdentity(AUTHORITY.issue("n0"))
+                .trustOrganization("operator", AUTHORITY.getCertificatePem())
+                .build();
+        endpoint = new Endpoint("operator", "127.0.0.1", environment.listen("127.0.0.1", 0));
+        // The follower's own messages return to it, and it refuses them because they name another peer.
+        voters = Stream.of("n0", "n1", "n2", "n3")
+                .map(nodeId -> new Voter(nodeId, Voter.GENESIS_DISK_ID, endpoint.toAddress()))
+                .toList();
+        register = new RaftRegister(
+                environment,
+                endpoint,
+                new RaftDirectory(dataDirectory.resolve("shard-map"), GROUP_ID),
+                SETTINGS,
+                voters.getFirst(),
+                voters,
+                value -> appliedVersion.set(value.version()));
+        environment.execute(register::start);
+    }
+
+    private void assertHalted(String expectedCause) {
+        assertThatThrownBy(() -> environment.getTermination().get(1, MINUTES)).hasStackTraceContaining(expectedCause);
+    }
+
+    private AppendResult appendUntilAnswered(AppendEntriesRequestProto request) throws Exception {
+        while (true) {
+            if (sendAppend(request).get() instanceof CallResult.Success<AppendEntriesReplyProto>(var reply)) {
+                return reply.getResult();
+            }
+            Thread.sleep(10);
+        }
+    }
+
+    private CompletableFuture<CallResult<AppendEntriesReplyProto>> sendAppend(AppendEntriesRequestProto request) {
+        return environment.submit(callback -> environment
+                .getNetwork()
+                .call(endpoint, RaftMethods.APPEND_ENTRIES, request, Duration.ofMinutes(1), callback));
+    }
+
+    private AppendEntriesRequestProto createAppend(
+            int term, LogEntryProto previous, long commitIndex, LogEntryProto... entries) {
+        var header = RaftRpcRequestProto.newBuilder()
+                .setRequestorId(voters.get(1 + term % 2).toPeer().getId().toByteString())
+                .setReplyId(voters.getFirst().toPeer().getId().toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                        .setId(RaftGroupId.valueOf(GROUP_ID).toByteString()));
+        var request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderTerm(term)
+                .setLeaderCommit(commitIndex)
+                .addAllEntries(List.of(entries));
+        if (previous != null) {
+            request.setPreviousLog(
+                    TermIndexProto.newBuilder().setTerm(previous.getTerm()).setIndex(previous.getIndex()));
+        }
+        return request.build();
+    }
+
+    private static LogEntryProto createEntry(long term, long index, ByteString data) {
+        return LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                        .setClientId(ClientId.randomId().toByteString())
+                        .setLogData(data))
+                .build();
+    }
+
+    private static ByteString encodeValue(long version) {
+        return new Value(version, new byte[0]).encode();
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(10);
+        }
+    }
+}
