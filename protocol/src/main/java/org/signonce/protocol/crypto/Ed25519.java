@@ -19,6 +19,11 @@ final class Ed25519 {
     private static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
     private static final byte[] PKCS8_PREFIX = HexFormat.of().parseHex("302e020100300506032b657004220420");
     private static final Provider PROVIDER = loadProvider();
+
+    /** Corretto has no key factory if the application loaded it first. It then converts the JDK's keys. */
+    private static final Provider KEY_PROVIDER =
+            PROVIDER.getService("KeyFactory", "Ed25519") == null ? Security.getProvider("SunEC") : PROVIDER;
+
     private static final ThreadLocal<Ed25519> INSTANCE = ThreadLocal.withInitial(Ed25519::new);
 
     private final KeyFactory keyFactory;
@@ -26,7 +31,7 @@ final class Ed25519 {
 
     private Ed25519() {
         try {
-            keyFactory = KeyFactory.getInstance("Ed25519", PROVIDER);
+            keyFactory = KeyFactory.getInstance("Ed25519", KEY_PROVIDER);
             engine = java.security.Signature.getInstance("Ed25519", PROVIDER);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("provider " + PROVIDER + " lacks Ed25519", e);
