@@ -1,8 +1,11 @@
 package org.signonce.runtime.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -11,7 +14,10 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
@@ -23,6 +29,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.databind.type.LogicalType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -38,7 +45,8 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /**
  * Strict JSON for records. Keys are the snake_case component names; unknown keys, duplicate keys and lossy coercions are
- * errors. A missing key gives null or zero. Hashes, public keys and network IDs are hex strings.
+ * errors, and so is null for a number, a boolean or an element. A missing key gives null or zero, except that {@link #read}
+ * requires every number and boolean. Hashes, public keys and network IDs are hex strings.
  */
 public final class Json {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
@@ -50,6 +58,13 @@ public final class Json {
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .withCoercionConfig(
+                    LogicalType.Textual,
+                    config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                            .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                            .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+            .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
+            .addModule(StrictScalarDeserializer.createModule())
             .accessorNaming(new ComponentsOnlyNaming())
             .addModule(createTextModule(Hash.class, Hash::fromHex))
             .addModule(createTextModule(PublicKey.class, PublicKey::fromHex))
@@ -90,7 +105,11 @@ public final class Json {
 
     /** Reads a file; a {@link ConfigException} names the file and the offending key. */
     public static <T> T read(Path path, Class<T> type) {
-        return parse(path.toString(), AtomicFiles.readPublic(path), type);
+        return convertTree(
+                path.toString(),
+                parseTree(path.toString(), AtomicFiles.readPublic(path)),
+                type,
+                MAPPER.reader().with(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES));
     }
 
     /** Parses {@code text}; a {@link ConfigException} names {@code sourceName} and the offending key. */
@@ -105,11 +124,15 @@ public final class Json {
 
     /** Converts a parsed tree with the same checks as {@link #parse}. */
     public static <T> T convert(String sourceName, JsonNode tree, Class<T> type) {
+        return convertTree(sourceName, tree, type, MAPPER.reader());
+    }
+
+    private static <T> T convertTree(String sourceName, JsonNode tree, Class<T> type, ObjectReader reader) {
         if (tree.isNull() || tree.isMissingNode()) {
             throw new ConfigException(sourceName + ": expected a JSON value, got nothing", null);
         }
         try {
-            return MAPPER.treeToValue(tree, type);
+            return reader.treeToValue(tree, type);
         } catch (JsonProcessingException exception) {
             throw new ConfigException(sourceName + ": " + describeError(exception), exception);
         }
@@ -199,9 +222,9 @@ public final class Json {
                 .addDeserializer(type, new JsonDeserializer<T>() {
                     @Override
                     public T deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-                        String text = parser.getValueAsString();
-                        if (text == null) {
-                            throw JsonMappingException.from(parser, "expected a string");
+                        String text = parser.getText();
+                        if (!parser.hasToken(JsonToken.VALUE_STRING) || text.isEmpty()) {
+                            throw JsonMappingException.from(parser, "expected a non-empty string");
                         }
                         try {
                             return textParser.apply(text);
