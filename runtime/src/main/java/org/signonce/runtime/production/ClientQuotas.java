@@ -1,8 +1,10 @@
 package org.signonce.runtime.production;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.rpc.Caller;
 
@@ -14,7 +16,8 @@ final class ClientQuotas {
     private final @Nullable String ownOrganization;
     private final RequestBudget anonymousBudget;
     private final RequestBudget authenticatedBudget;
-    private final Map<@Nullable String, Integer> connectionCounts = new HashMap<>();
+    private final Map<@Nullable String, SequencedMap<RequestBudget.Account, Runnable>> evictionCallbacksByOrganization =
+            new HashMap<>();
 
     ClientQuotas(@Nullable String ownOrganization, long budgetBytes) {
         this.ownOrganization = ownOrganization;
@@ -22,21 +25,37 @@ final class ClientQuotas {
         this.authenticatedBudget = new RequestBudget(budgetBytes);
     }
 
-    /** Returns the account of a new connection, or null if the caller's organization has too many. */
-    RequestBudget.@Nullable Account openAccount(Caller caller) {
+    /**
+     * Returns the account of a new connection. At the limit of the caller's organization, it first evicts the connection
+     * whose last input is oldest, because idle and half-open connections would otherwise lock new ones out.
+     */
+    RequestBudget.Account openAccount(Caller caller, Runnable onEvicted) {
+        SequencedMap<RequestBudget.Account, Runnable> evictionCallbacks = getEvictionCallbacks(caller);
         int limit = caller.isAnonymous() ? MAX_ANONYMOUS_CONNECTIONS : MAX_CONNECTIONS_PER_ORGANIZATION;
-        if (connectionCounts.getOrDefault(caller.organization(), 0) >= limit) {
-            return null;
+        if (evictionCallbacks.size() >= limit) {
+            Map.Entry<RequestBudget.Account, Runnable> oldest = evictionCallbacks.pollFirstEntry();
+            oldest.getKey().close();
+            oldest.getValue().run();
         }
-        connectionCounts.merge(caller.organization(), 1, Integer::sum);
-        return caller.isAnonymous()
+        RequestBudget.Account account = caller.isAnonymous()
                 ? anonymousBudget.openAccount(false)
                 : authenticatedBudget.openAccount(Objects.equals(ownOrganization, caller.organization()));
+        evictionCallbacks.put(account, onEvicted);
+        return account;
     }
 
-    /** Must be called once for each opened account. */
+    /** Makes the connection of {@code account} the last one to be evicted. */
+    void recordInput(Caller caller, RequestBudget.Account account) {
+        var _ = getEvictionCallbacks(caller).get(account);
+    }
+
     void closeAccount(Caller caller, RequestBudget.Account account) {
         account.close();
-        connectionCounts.merge(caller.organization(), -1, Integer::sum);
+        getEvictionCallbacks(caller).remove(account);
+    }
+
+    private SequencedMap<RequestBudget.Account, Runnable> getEvictionCallbacks(Caller caller) {
+        return evictionCallbacksByOrganization.computeIfAbsent(
+                caller.organization(), _ -> new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true));
     }
 }

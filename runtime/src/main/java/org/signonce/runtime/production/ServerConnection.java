@@ -33,13 +33,13 @@ final class ServerConnection extends FramedConnection {
     void handleHandshake(SSLSession tlsSession) {
         Caller caller = server.identifyCaller(tlsSession);
         server.finishHandshake(this);
-        RequestBudget.Account account = server.getQuotas().openAccount(caller);
-        if (account == null) {
-            handleStreamError(ErrorCode.OVERLOADED, "the server has too many connections of this kind of caller");
-            return;
-        }
+        RequestBudget.Account account = server.getQuotas().openAccount(caller, this::handleEviction);
         session = new Session(caller, account);
         channel.closeFuture().addListener(_ -> server.getQuotas().closeAccount(caller, account));
+    }
+
+    private void handleEviction() {
+        handleStreamError(ErrorCode.OVERLOADED, "the server has too many connections, and this one was idle longest");
     }
 
     @Override
@@ -54,6 +54,9 @@ final class ServerConnection extends FramedConnection {
 
     @Override
     void handleInput() {
+        if (session != null) {
+            server.getQuotas().recordInput(session.caller(), session.account());
+        }
         if (!isFrameTimerRunning) {
             watchPartialFrame();
         }

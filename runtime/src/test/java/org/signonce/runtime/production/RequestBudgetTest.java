@@ -2,6 +2,9 @@ package org.signonce.runtime.production;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.signonce.runtime.rpc.Caller;
 
@@ -33,16 +36,32 @@ class RequestBudgetTest {
     void shouldServeAuthenticatedCallersWhenAnonymousOnesHaveUsedTheirQuota() {
         ClientQuotas quotas = new ClientQuotas("alpha", 10L * RequestBudget.REQUEST_OVERHEAD_BYTES);
         Caller anonymous = new Caller(null, null, 0);
-        RequestBudget.Account first = quotas.openAccount(anonymous);
-        reserveAll(first);
-        for (int count = 1; count < ClientQuotas.MAX_ANONYMOUS_CONNECTIONS; count++) {
-            assertThat(quotas.openAccount(anonymous)).isNotNull();
-        }
-        assertThat(quotas.openAccount(anonymous)).isNull();
-        assertThat(reserveAll(quotas.openAccount(new Caller("beta", "gateway", 1))))
+        reserveAll(quotas.openAccount(anonymous, () -> {}));
+
+        assertThat(reserveAll(quotas.openAccount(new Caller("beta", "gateway", 1), () -> {})))
                 .isEqualTo(10);
-        quotas.closeAccount(anonymous, first);
-        assertThat(quotas.openAccount(anonymous)).isNotNull();
+    }
+
+    @Test
+    void shouldEvictOnlyTheAnonymousConnectionWithTheOldestInputAtTheAnonymousLimit() {
+        ClientQuotas quotas = new ClientQuotas("alpha", 1L << 30);
+        Caller anonymous = new Caller(null, null, 0);
+        List<Integer> evictedIndexes = new ArrayList<>();
+        quotas.openAccount(new Caller("beta", "gateway", 1), () -> evictedIndexes.add(-1));
+        List<RequestBudget.Account> accounts = IntStream.range(0, ClientQuotas.MAX_ANONYMOUS_CONNECTIONS)
+                .mapToObj(index -> quotas.openAccount(anonymous, () -> evictedIndexes.add(index)))
+                .toList();
+        quotas.recordInput(anonymous, accounts.get(0));
+
+        assertThat(quotas.openAccount(anonymous, () -> {}).tryReserve(0)).isTrue();
+        assertThat(evictedIndexes).containsExactly(1);
+        assertThat(accounts.get(1).tryReserve(0)).isFalse();
+
+        quotas.closeAccount(anonymous, accounts.get(1));
+        quotas.closeAccount(anonymous, accounts.get(2));
+        quotas.openAccount(anonymous, () -> {});
+        quotas.openAccount(anonymous, () -> {});
+        assertThat(evictedIndexes).containsExactly(1, 3);
     }
 
     private static int reserveAll(RequestBudget.Account account) {
