@@ -143,10 +143,12 @@ export class GatewayClient {
   /**
    * Asks the preferred gateway, a second one after the hedge delay, and the next one after each retryable failure.
    * Returns `accepted` only before `deadline`. No other outcome rules out that another gateway has accepted.
+   * No reversal follows a request without a credential, so after a second attempt its refusal becomes `pending`.
    */
   submitPayment(request: PaymentRequest, deadline: Deadline): Promise<PaymentOutcome> {
     const gateways = this.#getGateways(request.payment.signedSpend.spend);
     const timers: NodeJS.Timeout[] = [];
+    let attemptCount = 0;
     let activeCount = 0;
     return new Promise<PaymentOutcome>((resolve, reject) => {
       const handleOutcome = (outcome: PaymentOutcome) => {
@@ -154,11 +156,13 @@ export class GatewayClient {
         const isFinal = outcome.kind === "accepted" || (outcome.kind === "refused" && !isRetryable(outcome.code));
         if (deadline.remainingMillis === 0) return resolve({ kind: "timed_out" });
         if (!isFinal) startAttempt();
-        if (isFinal || activeCount === 0) resolve(outcome);
+        const isUndecided = outcome.kind === "refused" && request.credential === undefined && attemptCount > 1;
+        if (isFinal || activeCount === 0) resolve(isUndecided ? { kind: "pending" } : outcome);
       };
       const startAttempt = () => {
         const gateway = gateways.shift();
         if (gateway === undefined) return;
+        attemptCount++;
         activeCount++;
         this.#askGateway(gateway, request, deadline).then(handleOutcome, reject);
       };

@@ -67,6 +67,8 @@ export class Wallet {
   readonly #store: Store;
   readonly #state: WalletState;
   readonly #gateways: GatewayClient;
+  /** `synchronize` skips these transfers, because a refusal is final only if nobody else has sent the spend. */
+  readonly #sendingRecordKeys = new Set<string>();
   #lastLedgerTask: Promise<unknown> = Promise.resolve();
 
   private constructor(
@@ -168,8 +170,15 @@ export class Wallet {
     encode(amountCodec, amount);
     const terms = await this.#chooseTerms(recipient);
     const nonce = generateHex(16);
-    const payment = await this.#signPayment(nonce, { kind: "lock", terms }, amount, { terminalId: 0n, nonce });
-    return this.#submitTransfer(payment);
+    this.#sendingRecordKeys.add(nonce);
+    try {
+      const payment = await this.#signPayment(nonce, { kind: "lock", terms }, amount, { terminalId: 0n, nonce });
+      const outcome = await this.#submitTransfer(payment);
+      if (outcome.kind === "refused") await this.#store.write(this.#state.payments.delete(nonce));
+      return outcome;
+    } finally {
+      this.#sendingRecordKeys.delete(nonce);
+    }
   }
 
   /** Queues the return of each lock's unspent coins to the account at its fallback time. The locks stay spendable. */
@@ -328,7 +337,7 @@ export class Wallet {
   /** Repeats each transfer until the ledger has it or one of its locks is closed, and deletes old records. */
   async #resolvePayments(): Promise<void> {
     const { locks, payments } = this.#state;
-    for (const [recordKey, record] of [...payments.entries]) {
+    for (const [recordKey, record] of [...payments.entries].filter(([key]) => !this.#sendingRecordKeys.has(key))) {
       if (!record.isPendingTransfer) {
         const isExpired = BigInt(Date.now()) - record.signedAtMillis > PAYMENT_RETENTION_MILLIS;
         if (isExpired) await this.#store.write(payments.delete(recordKey));
@@ -338,7 +347,7 @@ export class Wallet {
       const { spend } = payment.signedSpend;
       const hasLiveLocks = spend.inputs.every(({ lockId }) => locks.entries.has(lockId));
       if (hasLiveLocks && (await this.ledger.getSpendStatus(spend)).certificate === undefined) {
-        // A concurrent `send` may not have made its record durable yet.
+        // This rejects if the store has failed, in which case the record may not be durable.
         await this.#store.write();
         await this.#submitTransfer(payment);
       } else {

@@ -65,7 +65,7 @@ async function createWallet(context: TestContext, ...amounts: bigint[]) {
     [GET_SPEND_STATUSES]: () => [{ refundedAmount: 0n, confirmedHeight: 0n }],
   });
   const directory = createDirectory();
-  const wallet = await Wallet.create(NETWORK, directory, { transport });
+  const wallet = await Wallet.create(NETWORK, directory, { transport, hedgeDelayMillis: 60_000 });
   context.after(() => wallet.close());
   statuses.push(...amounts.map((amount) => createLockStatus(wallet.publicKey, amount)));
   await wallet.synchronize();
@@ -173,6 +173,26 @@ test("a pending transfer is repeated with the same bytes after a crash, until th
 
   assert.ok(laterCount > earlierCount);
   assert.deepEqual(listPayments(), Array(laterCount).fill(listPayments()[0]));
+});
+
+test("a refused transfer is never sent again, also by a concurrent synchronization", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  transport.handlers[SUBMIT_PAYMENTS] = async () => {
+    transport.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "accepted" }];
+    await wallet.synchronize();
+    return [{ kind: "refused", code: "lock_expired" }];
+  };
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "refused");
+  await (await openAfterCrash()).synchronize();
+
+  assert.equal(transport.getCalls(SUBMIT_PAYMENTS).length, 1);
+});
+
+test("a refusal by a second gateway leaves a transfer pending", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  const outcomes = [{ kind: "pending" }, { kind: "refused", code: "lock_expired" }];
+  transport.handlers[SUBMIT_PAYMENTS] = () => outcomes.splice(0, 1);
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "pending");
 });
 
 test("the key file is private, is never replaced, and does not open without its state", async (context) => {
