@@ -1,7 +1,6 @@
 package org.signonce.cli.demo;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -38,30 +37,30 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Path workDirectory = Files.createTempDirectory("signonce-demo-");
-        if (clusterDirectory != null) {
-            runScript(Deployment.load(clusterDirectory), workDirectory);
-        } else {
-            runOnNewCluster(workDirectory);
+        try (var directory = new DemoDirectory(output::printProgress)) {
+            if (clusterDirectory != null) {
+                runScript(Deployment.load(clusterDirectory), directory.getPath());
+            } else {
+                runOnNewCluster(directory);
+            }
+            Directories.deleteRecursively(directory.getPath());
         }
-        // After a failure the directory stays, with the nodes' logs.
-        Directories.deleteRecursively(workDirectory);
         return ExitCode.OK;
     }
 
-    private void runOnNewCluster(Path workDirectory) throws IOException, InterruptedException {
+    private void runOnNewCluster(DemoDirectory directory) throws IOException, InterruptedException {
         Topology topology =
                 Topology.builder().batchIntervalMillis(BATCH_INTERVAL_MILLIS).build();
-        try (LocalCluster cluster = LocalCluster.create(workDirectory.resolve("cluster"), topology)) {
+        try (LocalCluster cluster = directory.createCluster(topology)) {
             Deployment deployment = cluster.getDeployment();
             output.printProgress("Starting %d processes in %s, with a ledger batch every %d s"
                     .formatted(deployment.nodes().size(), deployment.directory(), BATCH_INTERVAL_MILLIS / 1000));
             cluster.startAll(output::printProgress);
             try (var console = new ConsoleServer(deployment)) {
                 output.printProgress("Console: " + console.getUrl());
-                runScript(deployment, workDirectory);
+                runScript(deployment, directory.getPath());
                 if (keepsRunning) {
-                    keepRunning(cluster, workDirectory, console.getUrl());
+                    keepRunning(deployment, directory.getPath(), console.getUrl());
                 }
                 output.printProgress("To keep the cluster and its console up, run 'signonce demo --keep-running'.");
             }
@@ -98,19 +97,11 @@ public final class DemoCommand implements Callable<Integer> {
                   ./signonce demo --cluster "$SIGNONCE_CLUSTER"   # try a double spend""".formatted(deployment.directory(), consoleUrl);
     }
 
-    /** Never returns: the shutdown hook stops the cluster and deletes its files. */
-    private void keepRunning(LocalCluster cluster, Path workDirectory, String consoleUrl) throws InterruptedException {
-        var traffic = new BackgroundTraffic(cluster.getDeployment(), workDirectory, output::printProgress);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            try {
-                traffic.close();
-                cluster.close();
-                Directories.deleteRecursively(workDirectory);
-            } catch (IOException exception) {
-                output.printProgress("cannot delete %s: %s".formatted(workDirectory, exception));
-            }
-        }));
-        output.printProgress(describeNextSteps(cluster.getDeployment(), consoleUrl));
-        new CountDownLatch(1).await();
+    /** Ends only when a signal interrupts this thread. */
+    private void keepRunning(Deployment deployment, Path workDirectory, String consoleUrl) throws InterruptedException {
+        try (var _ = new BackgroundTraffic(deployment, workDirectory, output::printProgress)) {
+            output.printProgress(describeNextSteps(deployment, consoleUrl));
+            new CountDownLatch(1).await();
+        }
     }
 }
