@@ -43,6 +43,7 @@ public final class GatewayNode implements Node {
     private final NetworkDirectory directory;
     private final Endpoint self;
     private final AcquirerSecrets secrets;
+    private final TokenAuthority tokens;
     private final int groupIndex;
     private @Nullable Components components;
 
@@ -67,6 +68,7 @@ public final class GatewayNode implements Node {
         this.directory = directory;
         this.self = self;
         this.secrets = secrets;
+        this.tokens = new TokenAuthority(secrets.tokenSecret());
         this.groupIndex = IntStream.range(0, directory.gatewayGroups().size())
                 .filter(index -> directory.gatewayGroups().get(index).members().contains(self))
                 .findFirst()
@@ -90,7 +92,7 @@ public final class GatewayNode implements Node {
                 new ReceiverOptions(
                         config.askAllGuarantors(), config.minHedgeDelayMillis(), config.maxHedgeDelayMillis(), peers));
         LedgerClient ledger = new LedgerClient(environment, directory, Duration.ZERO);
-        Authorizer authorizer = new Authorizer(new TokenAuthority(secrets.tokenSecret()));
+        Authorizer authorizer = new Authorizer(tokens);
         AdmissionControl admission = new AdmissionControl(environment, config);
         Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, peers);
         Outbox completionOutbox = new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, peers);
@@ -124,6 +126,11 @@ public final class GatewayNode implements Node {
                         "signonce_gateway_backlog_age_seconds",
                         "How long the oldest certificate has waited for the ledger's receipt.",
                         () -> certificates.getBacklogAgeMillis() / 1e3);
+    }
+
+    /** Returns the authority that verifies every credential. Used on the event loop. */
+    public TokenAuthority getTokenAuthority() {
+        return tokens;
     }
 
     /** Returns the service that accepts payments. The node must be started. */

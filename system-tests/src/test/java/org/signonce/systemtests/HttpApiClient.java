@@ -3,6 +3,9 @@ package org.signonce.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -11,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -97,7 +101,9 @@ final class HttpApiClient implements AutoCloseable {
             if (reply.status() == 200) {
                 successfulOperationIds.add(DOCUMENT.checkSuccess(
                         response,
-                        body == null ? null : Json.getMapper().valueToTree(body),
+                        body == null || body instanceof String
+                                ? null
+                                : Json.getMapper().valueToTree(body),
                         path.contains("/report") ? null : reply.parseBody()));
             } else {
                 DOCUMENT.checkValue("/components/schemas/Error", reply.parseBody());
@@ -106,6 +112,48 @@ final class HttpApiClient implements AutoCloseable {
             return reply.status() < 503;
         });
         return replies.getLast();
+    }
+
+    int getGatewayCount() {
+        return gateways.size();
+    }
+
+    /** Makes one attempt, and checks nothing. Thread-safe. */
+    Reply postOnce(int gatewayIndex, String apiKey, String path, Object body, Duration timeout)
+            throws IOException, InterruptedException {
+        HttpRequest request = createRequest(gatewayIndex, apiKey, path)
+                .timeout(timeout)
+                .POST(HttpRequest.BodyPublishers.ofString(Json.format(body)))
+                .build();
+        HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+        return new Reply(response.statusCode(), response.body());
+    }
+
+    /** Returns the rows of the settlement report. {@code query} is empty or starts with a question mark. */
+    List<Map<String, String>> readReport(int gatewayIndex, String apiKey, String query) throws Exception {
+        Reply reply = sendRequest(gatewayIndex, apiKey, "/v1/settlement/report" + query, null);
+        assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+        try (MappingIterator<Map<String, String>> rows = new CsvMapper()
+                .readerForMapOf(String.class)
+                .with(CsvSchema.emptySchema().withHeader())
+                .readValues(reply.text())) {
+            return rows.readAll();
+        }
+    }
+
+    /** Reads all pages. */
+    List<JsonNode> listPayments(int gatewayIndex, String apiKey, int pageSize) throws Exception {
+        List<JsonNode> payments = new ArrayList<>();
+        String cursorParameter = "";
+        while (true) {
+            JsonNode page = sendRequest(gatewayIndex, apiKey, "/v1/payments?limit=" + pageSize + cursorParameter, null)
+                    .requireSuccess();
+            page.get("payments").forEach(payments::add);
+            if (!page.has("next_cursor")) {
+                return payments;
+            }
+            cursorParameter = "&cursor=" + page.get("next_cursor").asText();
+        }
     }
 
     /** Returns the lines of the evidence stream. The caller closes it. */

@@ -5,13 +5,11 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.HttpApiClient.createSubmission;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.dataformat.csv.CsvMapper;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -26,22 +24,27 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.client.Invoice;
+import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.terminal.Tap;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -134,7 +137,8 @@ class HttpApiTest {
                 () -> get("/v1/settlement/report?to_height=" + lastHeight).status() == 200);
         List<Map<String, String>> report = readReport(0, 1, lastHeight);
         assertReconciles(report, expectedBalance);
-        List<JsonNode> listed = listPayments(0);
+        List<JsonNode> listed = api.listPayments(0, apiKey, 5);
+        assertThat(get("/v1/payments?limit=5").requireSuccess().get("payments")).hasSize(5);
         assertThat(listed)
                 .map(payment -> Hash.fromHex(payment.get("spend_id").asText()))
                 .containsExactlyInAnyOrderElementsOf(
@@ -144,7 +148,7 @@ class HttpApiTest {
         CLUSTER.getCluster().wipeNode(replaced);
         CLUSTER.getCluster().startAll(_ -> {});
         assertThat(readReport(2, 1, lastHeight)).isEqualTo(report);
-        assertThat(listPayments(2)).isEqualTo(listed);
+        assertThat(api.listPayments(2, apiKey, 5)).isEqualTo(listed);
 
         assertEvidenceIsStreamed(payments.getFirst().spend());
         assertThat(api.getSuccessfulOperationIds())
@@ -192,6 +196,94 @@ class HttpApiTest {
         JsonNode unchanged = api.sendRequest(0, terminalKey, path, null).requireSuccess();
         assertThat(unchanged.get("status").asText()).isEqualTo("confirmed");
         assertThat(unchanged.get("refunded_amount").asLong()).isZero();
+    }
+
+    @Test
+    void revokedKeyIsRefusedByEveryGatewayAndItsReplacementReversesItsPayments() throws Exception {
+        PublicKey merchant = merchantKey.getPublicKey();
+        Wallet wallet = CLUSTER.createFundedWallet(1_000);
+        Payment payment = signPayment(wallet, 280);
+        GatewayCredential revoked = tokens.issueTerminalCredential(merchant, 1);
+        String path = "/v1/payments/"
+                + api.sendRequest(0, revoked.toApiKey(), "/v1/payments", createSubmission(payment))
+                        .requireSuccess()
+                        .get("id")
+                        .asText();
+
+        CLUSTER.runCommand("merchant", "revoke-key", "--merchant", merchant, "--terminal", 1)
+                .requireSuccess();
+        List<NodeSpec> gateways = CLUSTER.getDeployment().listNodes(Role.GATEWAY);
+        CLUSTER.getCluster().restartGracefully(gateways.subList(0, 1), _ -> {});
+        api.sendRequest(0, revoked.toApiKey(), path, null).requireError(401, "unauthenticated", "Authorization");
+        for (int gatewayIndex : List.of(1, 2)) {
+            waitUntil(
+                    "the key is refused",
+                    () -> api.sendRequest(gatewayIndex, revoked.toApiKey(), path, null)
+                                    .status()
+                            == 401);
+        }
+        Terminal terminal = CLUSTER.closeAfterTest(
+                Terminal.open(CLUSTER.getNetwork(), CLUSTER.createDirectory("terminal"), revoked));
+        Tap tap = terminal.beginTap(5);
+        assertThat(terminal.submit(tap, wallet.pay(tap.getInvoice()), ClusterExtension.TAP_TIMEOUT)
+                        .refusal())
+                .isEqualTo(RefusalCode.UNAUTHENTICATED);
+
+        String replacement = CLUSTER.runCommand("merchant", "api-key", "--merchant", merchant, "--terminal", 1)
+                .requireSuccess()
+                .stdout()
+                .strip();
+        reversePayment(replacement, payment).requireSuccess();
+        get(path).requireSuccess();
+    }
+
+    /** An exception after a request's validation would halt the gateway. */
+    @Test
+    void extremeValuesAreAnswered() throws Exception {
+        Payment payment = signPayment(CLUSTER.createFundedWallet(1_000), 280);
+        String path = "/v1/payments/"
+                + post("/v1/payments", createSubmission(payment))
+                        .requireSuccess()
+                        .get("id")
+                        .asText();
+        CLUSTER.getLedger().awaitConfirmed(payment.spend(), ClusterExtension.TIMEOUT);
+
+        String largest = "9".repeat(18);
+        for (String cursor :
+                List.of("0-0-0", "1-999999999-0", largest + "-999999999-" + largest, largest + "-0-" + largest)) {
+            get("/v1/payments?cursor=" + cursor).requireSuccess();
+        }
+        get("/v1/settlement/report?from_height=" + largest).requireError(409, "batch_not_confirmed", "from_height");
+        post(path + "/refunds", Map.of("refund_id", "a", "amount", Long.MAX_VALUE))
+                .requireError(409, "refund_limit_exceeded", "amount");
+        // UTF-8 has no encoding of an unpaired surrogate, so two such IDs would name one refund.
+        post(path + "/refunds", "{\"refund_id\": \"\\ud800\", \"amount\": 1}")
+                .requireError(400, "invalid_parameter", "refund_id");
+        post(path + "/refunds", Map.of("refund_id", Character.toString(0x1F600).repeat(255), "amount", 1))
+                .requireSuccess();
+        assertThat(post("/v1/payment-batches", "{\"payments\": [null, 1, {\"\\u0000\": 1}]}")
+                        .requireSuccess()
+                        .findValues("error"))
+                .hasSize(3);
+
+        Spend paid = payment.spend();
+        var inputs = List.of(new Input(paid.id(), 1, Long.MAX_VALUE - 1));
+        var unknown = new Spend(
+                CLUSTER.getNetwork().parameters().networkId(),
+                paid.owner(),
+                (1 << 24) - 1,
+                inputs,
+                paid.payee(),
+                paid.paymentId());
+        var forged = new Payment(unknown.sign(merchantKey), payment.locks());
+        String unknownPath =
+                "/v1/payments/pay_" + Base64.getUrlEncoder().withoutPadding().encodeToString(unknown.encode());
+        get(unknownPath).requireError(404, "payment_not_found", "id");
+        post("/v1/payments", createSubmission(forged)).requireError(402, "unknown_committee", "payment");
+        assertThat(reversePayment(apiKey, forged).status()).isEqualTo(402);
+        assertThat(post(unknownPath + "/refunds", Map.of("refund_id", "a", "amount", 1))
+                        .status())
+                .isIn(402, 409);
     }
 
     @Test
@@ -366,30 +458,7 @@ class HttpApiTest {
     }
 
     private List<Map<String, String>> readReport(int gatewayIndex, long fromHeight, long toHeight) throws Exception {
-        String path = "/v1/settlement/report?from_height=%d&to_height=%d".formatted(fromHeight, toHeight);
-        Reply reply = api.sendRequest(gatewayIndex, apiKey, path, null);
-        assertThat(reply.status()).as(reply.text()).isEqualTo(200);
-        try (MappingIterator<Map<String, String>> rows = new CsvMapper()
-                .readerForMapOf(String.class)
-                .with(CsvSchema.emptySchema().withHeader())
-                .readValues(reply.text())) {
-            return rows.readAll();
-        }
-    }
-
-    private List<JsonNode> listPayments(int gatewayIndex) throws Exception {
-        List<JsonNode> payments = new ArrayList<>();
-        String cursorParameter = "";
-        while (true) {
-            JsonNode page = api.sendRequest(gatewayIndex, apiKey, "/v1/payments?limit=5" + cursorParameter, null)
-                    .requireSuccess();
-            page.get("payments").forEach(payments::add);
-            if (!page.has("next_cursor")) {
-                return payments;
-            }
-            assertThat(page.get("payments")).hasSize(5);
-            cursorParameter = "&cursor=" + page.get("next_cursor").asText();
-        }
+        return api.readReport(gatewayIndex, apiKey, "?from_height=%d&to_height=%d".formatted(fromHeight, toHeight));
     }
 
     private Payment signPayment(Wallet wallet, long amount) {

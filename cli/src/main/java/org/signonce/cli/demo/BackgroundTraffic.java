@@ -13,7 +13,7 @@ import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.cluster.Deployment;
-import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.cluster.TokenFiles;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -69,7 +69,8 @@ public final class BackgroundTraffic implements AutoCloseable {
     }
 
     private void payUntilClosed(int terminalId) throws InterruptedException {
-        var credential = new TokenAuthority(deployment.readTokenSecret()).issueTerminalCredential(merchant, terminalId);
+        var credential =
+                TokenFiles.ofAcquirer(deployment).readAuthority().issueTerminalCredential(merchant, terminalId);
         try (Wallet wallet = Wallet.create(network, directory.resolve("traffic-wallet-" + terminalId));
                 Terminal gate = Terminal.open(network, directory.resolve("traffic-gate-" + terminalId), credential)) {
             try (Ledger ledger = Ledger.connect(network)) {

@@ -10,8 +10,9 @@ import org.signonce.cli.Output;
 import org.signonce.cli.cluster.ClusterOption;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.Deployment;
-import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.TokenFiles;
+import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -22,10 +23,48 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code signonce merchant}. */
-@Command(name = "merchant", description = "Register a merchant, issue its API keys and read its account.")
+@Command(name = "merchant", description = "Register a merchant, issue and revoke its API keys, and read its account.")
 public final class MerchantCommand {
     private static final String MERCHANT_HELP =
             "The merchant's public key. Default: the local cluster's sample merchant.";
+
+    /** Selects one API key, and the acquirer's files from which it is derived. */
+    static final class ApiKeyOptions {
+        @Mixin
+        private final NetworkOptions network = new NetworkOptions();
+
+        @Option(names = "--merchant", paramLabel = "KEY", description = MERCHANT_HELP)
+        private @Nullable String merchantHex;
+
+        @Option(
+                names = "--terminal",
+                paramLabel = "ID",
+                description = "Default: the merchant's own key, which covers all terminals and also allows refunds.")
+        private @Nullable Long terminalId;
+
+        @Option(
+                names = "--token-secret",
+                paramLabel = "FILE",
+                description = "The acquirer's token.secret, beside its revocations.json. Default: the local cluster's.")
+        private @Nullable Path secretFile;
+
+        TokenFiles getTokenFiles() throws IOException {
+            return secretFile != null
+                    ? new TokenFiles(secretFile)
+                    : TokenFiles.ofAcquirer(network.loadLocalCluster("--token-secret"));
+        }
+
+        /** Returns the gateways' copies in the cluster directory, or none if {@code --token-secret} is given. */
+        List<TokenFiles> listGatewayFiles() throws IOException {
+            if (secretFile != null) {
+                return List.of();
+            }
+            Deployment deployment = network.loadLocalCluster("--token-secret");
+            return deployment.listNodes(Role.GATEWAY).stream()
+                    .map(node -> TokenFiles.ofDirectory(deployment.getNodeDirectory(node)))
+                    .toList();
+        }
+    }
 
     @Command(
             name = "create",
@@ -55,20 +94,7 @@ public final class MerchantCommand {
 
     @Command(name = "api-key", description = "Issue the API key of a terminal or a merchant. The acquirer runs this.")
     void issueApiKey(
-            @Mixin NetworkOptions network,
-            @Option(names = "--merchant", paramLabel = "KEY", description = MERCHANT_HELP) @Nullable String merchantHex,
-            @Option(
-                            names = "--terminal",
-                            paramLabel = "ID",
-                            description = "Default: a key for all terminals, which also allows refunds.")
-                    @Nullable
-                    Long terminalId,
-            @Option(
-                            names = "--token-secret",
-                            paramLabel = "FILE",
-                            description = "The acquirer's token.secret. Default: the local cluster's.")
-                    @Nullable
-                    Path secretFile,
+            @Mixin ApiKeyOptions options,
             @Option(
                             names = "--write",
                             paramLabel = "FILE",
@@ -77,11 +103,9 @@ public final class MerchantCommand {
                     Path apiKeyFile,
             @Mixin Output output)
             throws IOException {
-        TokenAuthority authority = new TokenAuthority(
-                secretFile != null
-                        ? KeyFiles.readSecret(secretFile)
-                        : network.loadLocalCluster("--token-secret").readTokenSecret());
-        PublicKey merchant = getMerchant(network, merchantHex);
+        TokenAuthority authority = options.getTokenFiles().readAuthority();
+        PublicKey merchant = getMerchant(options.network, options.merchantHex);
+        Long terminalId = options.terminalId;
         GatewayCredential credential = terminalId == null
                 ? authority.issueMerchantCredential(merchant)
                 : authority.issueTerminalCredential(merchant, terminalId);
@@ -91,6 +115,22 @@ public final class MerchantCommand {
             AtomicFiles.writePrivate(apiKeyFile, credential.toApiKey() + "\n");
             output.printResult(Map.of("merchant", merchant, "file", apiKeyFile.toString()), "Wrote " + apiKeyFile);
         }
+    }
+
+    @Command(
+            name = "revoke-key",
+            description = "Revoke one API key; 'api-key' then issues its replacement. The acquirer runs this.")
+    void revokeApiKey(@Mixin ApiKeyOptions options, @Mixin Output output) throws IOException {
+        TokenFiles files = options.getTokenFiles();
+        var scope = new CredentialScope(getMerchant(options.network, options.merchantHex), options.terminalId);
+        files.addRevocation(scope, options.listGatewayFiles());
+        output.printResult(
+                Map.of(
+                        "merchant",
+                        scope.merchant(),
+                        "file",
+                        files.getRevocationFile().toString()),
+                "Revoked. Copy %s to each gateway that runs on another machine.".formatted(files.getRevocationFile()));
     }
 
     @Command(name = "endpoints", description = "Print the URLs of a local cluster's HTTP API, one per gateway.")

@@ -3,8 +3,8 @@ package org.signonce.cli.merchant;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.TokenFiles;
 import org.signonce.protocol.api.gateway.GatewayCredential;
-import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
 
@@ -27,6 +27,6 @@ public record SampleMerchant(Deployment deployment, PublicKey account) {
     }
 
     public GatewayCredential issueCredential(long terminalId) {
-        return new TokenAuthority(deployment.readTokenSecret()).issueTerminalCredential(account, terminalId);
+        return TokenFiles.ofAcquirer(deployment).readAuthority().issueTerminalCredential(account, terminalId);
     }
 }

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.TokenFiles;
 import org.signonce.cluster.node.NodeConfig;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
@@ -50,6 +52,7 @@ public record OrganizationDirectory(Path path) {
         }
         if (role == Role.GATEWAY) {
             KeyFiles.generateSecret(path.resolve(KeyFiles.TOKEN_SECRET));
+            TokenFiles.ofDirectory(path).writeRevocations(List.of());
         }
         if (role == Role.LEDGER) {
             KeyFiles.generateSecret(path.resolve(KeyFiles.ISSUER_KEY));
@@ -95,6 +98,10 @@ public record OrganizationDirectory(Path path) {
                 isGuarantor ? options.shardsPerCommittee() : null,
                 options.settings(),
                 isGuarantor ? options.controller() : null);
+        if (isGateway) {
+            TokenFiles.ofDirectory(nodeDirectory)
+                    .writeRevocations(TokenFiles.ofDirectory(path).readRevocations());
+        }
         Json.write(nodeDirectory.resolve(CONFIG_FILE), config);
     }
 

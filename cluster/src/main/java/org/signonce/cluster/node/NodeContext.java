@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.TokenFiles;
 import org.signonce.gateway.AcquirerSecrets;
 import org.signonce.gateway.GatewayConfig;
 import org.signonce.gateway.GatewayNode;
@@ -22,7 +23,6 @@ import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.ledger.LedgerConfig;
 import org.signonce.ledger.LedgerNode;
 import org.signonce.protocol.Committee;
-import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
@@ -64,7 +64,12 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
     }
 
     /** Creates the configured role on {@code environment}, without starting it. */
-    public Node createNode(Environment environment) {
+    public Node createNode(ProductionEnvironment environment) {
+        return createNode(environment, environment);
+    }
+
+    /** Creates the role on {@code environment}, which wraps {@code production}. Only the HTTP API uses the latter. */
+    public Node createNode(ProductionEnvironment production, Environment environment) {
         return switch (config.role()) {
             case GUARANTOR -> createGuarantor(environment);
             case LEDGER ->
@@ -74,7 +79,7 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
                         directory,
                         readSigningKey(),
                         getEndpoint());
-            case GATEWAY -> createGateway(environment);
+            case GATEWAY -> createGateway(production, environment);
             case WATCHTOWER ->
                 new WatchtowerNode(
                         environment, readSettings(WatchtowerConfig.DEFAULTS, WatchtowerConfig.class), directory);
@@ -120,18 +125,19 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         return new OperatorNode(environment, readControllerConfig(), self, listCommitteeIds(), store, member);
     }
 
-    private Node createGateway(Environment environment) {
-        Path secretFile = NodeConfig.requireKey("token_secret_file", config.tokenSecretFile());
-        var secrets = new AcquirerSecrets(KeyFiles.readSecret(configFile.resolveSibling(secretFile)), readSigningKey());
+    private Node createGateway(ProductionEnvironment production, Environment environment) {
+        Path secretFile =
+                configFile.resolveSibling(NodeConfig.requireKey("token_secret_file", config.tokenSecretFile()));
+        var secrets = new AcquirerSecrets(KeyFiles.readSecret(secretFile), readSigningKey());
         GatewayConfig settings = readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
         var gateway = new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
-        if (config.httpPort() == null || !(environment instanceof ProductionEnvironment production)) {
+        new TokenFiles(secretFile).watchRevocations(production, gateway.getTokenAuthority());
+        if (config.httpPort() == null) {
             return gateway;
         }
         var address = new InetSocketAddress(
                 Objects.requireNonNullElse(config.listenHost(), getEndpoint().host()), config.httpPort());
-        return new HttpGatewayNode(
-                production, gateway, directory, new TokenAuthority(secrets.tokenSecret()), identity, address);
+        return new HttpGatewayNode(production, gateway, directory, identity, address);
     }
 
     private <T> T readSettings(T defaults, Class<T> type) {

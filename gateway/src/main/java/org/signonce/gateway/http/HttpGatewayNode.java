@@ -8,7 +8,6 @@ import javax.net.ssl.SSLException;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.GatewayNode;
 import org.signonce.gateway.settlement.SettlementService;
-import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.config.ConfigException;
@@ -24,7 +23,6 @@ public final class HttpGatewayNode implements Node {
     private final ProductionEnvironment environment;
     private final GatewayNode gateway;
     private final NetworkDirectory directory;
-    private final TokenAuthority tokens;
     private final TlsIdentity identity;
     private final InetSocketAddress address;
     private boolean isListening;
@@ -33,13 +31,11 @@ public final class HttpGatewayNode implements Node {
             ProductionEnvironment environment,
             GatewayNode gateway,
             NetworkDirectory directory,
-            TokenAuthority tokens,
             TlsIdentity identity,
             InetSocketAddress address) {
         this.environment = environment;
         this.gateway = gateway;
         this.directory = directory;
-        this.tokens = tokens;
         this.identity = identity;
         this.address = address;
     }
@@ -48,7 +44,7 @@ public final class HttpGatewayNode implements Node {
     public void start() {
         gateway.start();
         try {
-            var _ = new HttpServer(environment, tokens, createRouter())
+            var _ = new HttpServer(environment, gateway.getTokenAuthority(), createRouter())
                     .bind(address, identity)
                     .addListener(binding -> {
                         isListening = binding.isSuccess();

@@ -56,7 +56,10 @@ final class SettlementHandlers {
         Spend spend = PaymentView.parseId(networkId, request.pathId());
         Parameters fields = request.parseBody(List.of("refund_id", "amount"));
         String refundId = fields.parseString("refund_id", text -> {
-            Arguments.requireInRange("its length", text.length(), 1, MAX_REFUND_ID_LENGTH);
+            Arguments.requireInRange("its length", text.codePointCount(0, text.length()), 1, MAX_REFUND_ID_LENGTH);
+            if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+                throw new IllegalArgumentException("it has an unpaired surrogate");
+            }
             return text;
         });
         long nonce = networkId

@@ -28,7 +28,7 @@ public final class DishonestGuarantorMain {
                     context.readSigningKey(),
                     behavior,
                     delay);
-            return context.createNode(new ForwardingEnvironment(environment) {
+            return context.createNode(production, new ForwardingEnvironment(environment) {
                 @Override
                 public Network getNetwork() {
                     return network;

@@ -3,7 +3,10 @@ package org.signonce.protocol.api.gateway;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.signonce.protocol.Arguments;
@@ -11,7 +14,10 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** Issues and verifies the stateless credentials of one acquirer. Not thread-safe. */
+/**
+ * Issues and verifies the credentials of one acquirer. A token depends on how often its holder's credential has been
+ * revoked, so a revocation invalidates the earlier token and permits a new one. Not thread-safe.
+ */
 public final class TokenAuthority {
     public static final int SECRET_BYTES = 32;
 
@@ -20,6 +26,7 @@ public final class TokenAuthority {
 
     private final Mac mac;
     private final ByteWriter message = new ByteWriter();
+    private Map<CredentialScope, Long> revocationCounts = Map.of();
 
     /** {@code secret} is shared by all gateways of the acquirer. */
     public TokenAuthority(byte[] secret) {
@@ -36,6 +43,11 @@ public final class TokenAuthority {
         byte[] secret = new byte[SECRET_BYTES];
         random.nextBytes(secret);
         return secret;
+    }
+
+    /** {@code revocations} is the acquirer's whole list, with one element for each revocation. */
+    public void setRevocations(List<CredentialScope> revocations) {
+        revocationCounts = revocations.stream().collect(Collectors.groupingBy(scope -> scope, Collectors.counting()));
     }
 
     public GatewayCredential issueTerminalCredential(PublicKey merchant, long terminalId) {
@@ -61,6 +73,11 @@ public final class TokenAuthority {
 
     private byte[] computeToken(PublicKey merchant, long terminalId) {
         message.reset().writeRaw(LABEL).write(merchant).writeLong(terminalId);
+        Long revocationCount = revocationCounts.get(
+                new CredentialScope(merchant, terminalId == GatewayCredential.ALL_TERMINALS ? null : terminalId));
+        if (revocationCount != null) {
+            message.writeVarint(revocationCount);
+        }
         mac.update(message.getBuffer(), 0, message.size());
         return mac.doFinal();
     }

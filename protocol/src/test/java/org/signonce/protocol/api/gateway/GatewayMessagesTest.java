@@ -42,6 +42,20 @@ class GatewayMessagesTest {
     }
 
     @Test
+    void eachRevocationInvalidatesOnlyTheEarlierTokensOfItsScope() {
+        List<GatewayCredential> others =
+                List.of(tokens.issueMerchantCredential(merchant), tokens.issueTerminalCredential(merchant, 8));
+        var scope = new CredentialScope(merchant, 7L);
+        tokens.setRevocations(List.of(scope));
+        GatewayCredential replacement = tokens.issueTerminalCredential(merchant, 7);
+        assertThat(List.of(credential, replacement)).map(tokens::verify).containsExactly(false, true);
+
+        tokens.setRevocations(List.of(scope, scope));
+        assertThat(List.of(credential, replacement)).noneMatch(tokens::verify);
+        assertThat(others).allMatch(tokens::verify);
+    }
+
+    @Test
     void apiKeyRoundTripsAndToStringHidesTheToken() {
         for (GatewayCredential issued : List.of(credential, tokens.issueMerchantCredential(merchant))) {
             assertThat(GatewayCredential.parseApiKey(issued.toApiKey())).isEqualTo(issued);

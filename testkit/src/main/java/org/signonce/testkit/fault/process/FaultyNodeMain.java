@@ -17,7 +17,8 @@ public final class FaultyNodeMain {
 
     public static void main(String[] arguments) {
         NodeRunner.run(
-                Path.of(arguments[0]), (context, environment) -> context.createNode(wrapEnvironment(environment)));
+                Path.of(arguments[0]),
+                (context, environment) -> context.createNode(environment, wrapEnvironment(environment)));
     }
 
     /** Returns options under which every start of the node begins with this link and clock offset, and no other fault. */
