@@ -50,11 +50,12 @@ public final class BenchRun implements AutoCloseable {
     private final List<Scenario> scenarios;
     private final FaultSchedule faultSchedule;
 
-    private BenchRun(RunContext context, BenchOptions options) {
+    private BenchRun(RunContext context, BenchOptions options, List<Scenario> extraScenarios) {
         this.context = context;
         this.options = options;
         this.traffic = context.getWorkload().traffic();
         this.scenarios = new ArrayList<>(Adversaries.createScenarios(context.getWorkload()));
+        scenarios.addAll(extraScenarios);
         if (traffic.floodRatePerSecond() > 0) {
             scenarios.add(new FloodingTerminal());
         }
@@ -69,6 +70,12 @@ public final class BenchRun implements AutoCloseable {
     /** Blocks for the whole run. Everything that it started has stopped when it returns or throws. */
     public static WorkerResult runWorkload(Workload workload, BenchOptions options)
             throws IOException, InterruptedException {
+        return runWorkload(workload, options, List.of());
+    }
+
+    /** Also runs {@code extraScenarios}, which no workload file can name. */
+    public static WorkerResult runWorkload(Workload workload, BenchOptions options, List<Scenario> extraScenarios)
+            throws IOException, InterruptedException {
         double verifyMicros = VerifyTimer.measureVerifyMicros();
         Path existingCluster = options.existingCluster();
         Measurement measurement;
@@ -77,7 +84,7 @@ public final class BenchRun implements AutoCloseable {
                         ? LocalCluster.attach(existingCluster)
                         : LocalCluster.create(options.getPrivateClusterDirectory(), workload.topology());
                 var context = new RunContext(workload, options, cluster);
-                var run = new BenchRun(context, options)) {
+                var run = new BenchRun(context, options, extraScenarios)) {
             measurement = run.runPhases();
             counters = context.getCounters().toSortedMap();
         }

@@ -1,0 +1,127 @@
+// Taps and transfers against a cluster with faults. The process may be killed at any time, and resumes from DIRECTORY.
+// Usage: node load.js prepare|run|finish CLUSTER_DIRECTORY TERMINAL_API_KEY_FILE DIRECTORY
+// Each line of DIRECTORY/events is "EVENT SPEND_HEX". After "finish", every "begun" line has a line with its outcome.
+import assert from "node:assert/strict";
+import { randomInt } from "node:crypto";
+import { appendFileSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { PaymentRequest } from "../../src/gateway.js";
+import {
+  CallError,
+  computeSpendId,
+  decode,
+  type Endpoint,
+  encode,
+  formatHex,
+  type Hex,
+  type Method,
+  Network,
+  parseHex,
+  SigningKey,
+  type Spend,
+  signOperation,
+  spendCodec,
+  Terminal,
+  TlsTransport,
+  Wallet,
+} from "../../src/index.js";
+
+const WALLET_COUNT = 4;
+const LOCK_AMOUNT = 1_000_000_000n;
+const SUBMIT_PAYMENTS = 400;
+const TAP_TIMEOUTS_MILLIS = [1, 10, 300, 300, 300, 10_000];
+const TIMEOUT_MILLIS = 300_000;
+
+const [mode, clusterDirectory = "", apiKeyFile = "", directory = ""] = process.argv.slice(2);
+const network = await Network.load(join(clusterDirectory, "network.json"));
+const eventFile = join(directory, "events");
+const walletDirectories = Array.from({ length: WALLET_COUNT }, (_, index) => join(directory, `wallet-${index}`));
+const transfersById = new Map<Hex, Spend>();
+
+/** `Wallet.send` returns only a spend ID, so the spend is taken from its request. */
+class RecordingTransport extends TlsTransport {
+  override call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
+    for (const { payment } of method.id === SUBMIT_PAYMENTS ? (request as PaymentRequest[]) : []) {
+      transfersById.set(computeSpendId(network.networkId, payment.signedSpend.spend), payment.signedSpend.spend);
+    }
+    return super.call(endpoint, method, request, timeoutMillis);
+  }
+}
+
+function recordEvent(event: string, spend: Spend): void {
+  appendFileSync(eventFile, `${event} ${formatHex(encode(spendCodec, spend))}\n`);
+}
+
+function openTerminal(): Promise<Terminal> {
+  return Terminal.open(network, join(directory, "terminal"), readFileSync(apiKeyFile, "utf8"));
+}
+
+async function prepareWallet(walletDirectory: string): Promise<void> {
+  const issuerSeed = readFileSync(join(clusterDirectory, "organizations/ledger/issuer.key"), "utf8").trim();
+  const wallet = await Wallet.create(network, walletDirectory, { timeoutMillis: TIMEOUT_MILLIS });
+  const issue = { kind: "issue", account: wallet.publicKey, amount: LOCK_AMOUNT } as const;
+  await wallet.ledger.submitOperation(signOperation(network.networkId, new SigningKey(issuerSeed), issue));
+  await wallet.fund(LOCK_AMOUNT);
+  await wallet.awaitPendingFunds(TIMEOUT_MILLIS);
+  await wallet.close();
+}
+
+async function runTaps(wallet: Wallet, terminal: Terminal): Promise<never> {
+  for (; ; await sleep(randomInt(40))) {
+    const invoice = terminal.beginTap(BigInt(randomInt(100, 900)));
+    const payment = await wallet.pay(invoice);
+    recordEvent("begun", payment.signedSpend.spend);
+    const timeoutMillis = TAP_TIMEOUTS_MILLIS[randomInt(TAP_TIMEOUTS_MILLIS.length)];
+    recordEvent((await terminal.submit(invoice, payment, { timeoutMillis })).kind, payment.signedSpend.spend);
+  }
+}
+
+async function runTransfers(wallet: Wallet, recipient: Hex): Promise<never> {
+  for (; ; await sleep(randomInt(2_000))) {
+    try {
+      const { kind, spendId } = await wallet.send(recipient, BigInt(randomInt(100, 900)));
+      recordEvent(kind, transfersById.get(spendId) as Spend);
+      await wallet.synchronize();
+    } catch (error) {
+      if (!(error instanceof CallError && error.retryable)) throw error;
+    }
+  }
+}
+
+async function runLoad(): Promise<void> {
+  const terminal = await openTerminal();
+  const wallets = await Promise.all(
+    walletDirectories.map((path) => Wallet.open(network, path, { transport: new RecordingTransport() })),
+  );
+  await Promise.all(
+    wallets.flatMap((wallet, index) => [
+      runTaps(wallet, terminal),
+      runTaps(wallet, terminal),
+      runTransfers(wallet, (wallets[(index + 1) % WALLET_COUNT] as Wallet).publicKey),
+    ]),
+  );
+}
+
+/** Takes the outcome of each interrupted tap from the terminal's store, which must agree with every reported one. */
+async function finishTaps(): Promise<void> {
+  const terminal = await openTerminal();
+  await terminal.awaitReversals(TIMEOUT_MILLIS);
+  const lastEventBySpend = new Map<string, string>();
+  for (const line of readFileSync(eventFile, "utf8").trim().split("\n")) {
+    const [event = "", spendHex = ""] = line.split(" ");
+    lastEventBySpend.set(spendHex, event);
+  }
+  for (const [spendHex, event] of lastEventBySpend) {
+    const spend = decode(spendCodec, parseHex(spendHex));
+    if (spend.payee.kind !== "account") continue;
+    const state = (await terminal.getTap(spend.paymentId))?.state;
+    if (event === "begun") recordEvent(state === "accepted" ? "accepted" : "aborted", spend);
+    else assert.equal(state, event === "accepted" ? "accepted" : "reversed", `the stored state of ${spendHex}`);
+    if (state === "reversed") recordEvent("reversed", spend);
+  }
+  await terminal.close();
+}
+
+if (mode === "prepare") await Promise.all(walletDirectories.map(prepareWallet));
+else await (mode === "run" ? runLoad() : finishTaps());
