@@ -4,6 +4,8 @@ set -euo pipefail
 
 readonly SAMPLE_INTERVAL_SECONDS=5
 readonly READY_TIMEOUT_SECONDS=300
+# A tap passes through a dozen JVMs, so any collector pause reaches its p99. On a VM, so does the first touch of a page.
+readonly COLLECTOR_OPTIONS='-XX:+UseZGC -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages'
 
 print_usage() {
   cat >&2 <<'USAGE'
@@ -14,7 +16,8 @@ Usage: host.sh CLUSTER_DIR HOST DATA_DIR OUTPUT_DIR ACTION
   stop                 kill the nodes
   replace-disk         kill the nodes and give them empty data directories
   load START [OPTION]  on a worker, run 'signonce bench' with its measured interval from Unix time START
-Environment: JAVA_HOME (a JDK 25), SIGNONCE_NODE_JAVA_OPTS (replaces the nodes' heap and collector options).
+Environment: JAVA_HOME (a JDK 25); SIGNONCE_NODE_JAVA_OPTS and SIGNONCE_JAVA_OPTS replace the heap and collector
+options of the nodes and of the load generator.
 USAGE
   exit 2
 }
@@ -83,8 +86,8 @@ start_node() {
   find_pid "$1" >/dev/null && return
   local node_count heap_percent java_options pid
   node_count=$(awk -v host="$host" '$1 == host' "$cluster_directory/nodes.txt" | wc -l)
-  heap_percent=$((65 / node_count))
-  read -ra java_options <<<"${SIGNONCE_NODE_JAVA_OPTS:--XX:MaxRAMPercentage=$heap_percent -XX:InitialRAMPercentage=$heap_percent -Xmn128m}"
+  heap_percent=$((60 / node_count))
+  read -ra java_options <<<"${SIGNONCE_NODE_JAVA_OPTS:--XX:MaxRAMPercentage=$heap_percent -XX:InitialRAMPercentage=$heap_percent $COLLECTOR_OPTIONS}"
   (
     cd "$data_directory/$1"
     exec nohup "${JAVA_HOME:?must name a JDK 25}/bin/java" -XX:+PerfDisableSharedMem "${java_options[@]}" \
@@ -127,7 +130,8 @@ run_load() {
   (($# >= 1)) || print_usage
   line_number=$(grep -nxF -m1 "$host" "$cluster_directory/workers.txt" | cut -d: -f1) || return 0
   run_directory=$data_directory/run-$1
-  "$root_directory/signonce" bench --workload "$cluster_directory/workload.json" --cluster "$cluster_directory" \
+  SIGNONCE_JAVA_OPTS=${SIGNONCE_JAVA_OPTS:--XX:InitialRAMPercentage=60 $COLLECTOR_OPTIONS} \
+    "$root_directory/signonce" bench --workload "$cluster_directory/workload.json" --cluster "$cluster_directory" \
     --worker-index $((line_number - 1)) --worker-count "$(wc -l <"$cluster_directory/workers.txt")" \
     --run-directory "$run_directory" --start-time "$@" >"$output_directory/$host-$1.log" 2>&1 || exit_code=$?
   cp "$run_directory/result.json" "$output_directory/$host-$1.result.json" || tail -n 5 "$output_directory/$host-$1.log" >&2
