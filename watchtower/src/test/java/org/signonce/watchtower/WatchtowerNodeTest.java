@@ -30,6 +30,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.DelayRange;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
@@ -179,6 +180,16 @@ class WatchtowerNodeTest {
         getMachine(0).losePower();
 
         assertThat(startWatchtower(getMachine(0), false).getStatus()).containsEntry("evidence_count", 1);
+    }
+
+    @Test
+    void evidenceIsPublishedOnlyAfterItsFsync() {
+        getMachine(0).setDiskLatency(DelayRange.ofMillis(1_000, 1_000));
+        call(gateway, new CertificateBundle(List.of(certify(0, 100, 2), certify(0, 100, 2))).encode());
+        simulation.runFor(Duration.ofMillis(900));
+        assertThat(feed).isEmpty();
+
+        simulation.runUntil(() -> !feed.isEmpty(), Duration.ofSeconds(5));
     }
 
     @Test
