@@ -19,6 +19,7 @@ import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RecentReversals;
+import org.signonce.gateway.payment.ReversalKeyCache;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
 import org.signonce.gateway.settlement.SettlementService;
@@ -100,8 +101,10 @@ public final class GatewayNode implements Node {
         SpendCompleter completer =
                 new SpendCompleter(environment, networkId, receiver, ledger, certificates, completionOutbox, admission);
         RecentReversals reversals = new RecentReversals();
-        PaymentService payments =
-                new PaymentService(environment, config, authorizer, admission, receiver, certificates, reversals);
+        ReversalKeyCache reversalKeys =
+                new ReversalKeyCache(environment, ledger, secrets.reversalKey().getPublicKey());
+        PaymentService payments = new PaymentService(
+                environment, config, authorizer, admission, receiver, certificates, reversals, reversalKeys);
         SettlementService settlements = new SettlementService(
                 environment,
                 networkId,
@@ -110,6 +113,7 @@ public final class GatewayNode implements Node {
                 ledger,
                 completer,
                 reversals,
+                reversalKeys,
                 admission::isCongested);
         components = new Components(
                 receiver, admission, certificateOutbox, completionOutbox, certificates, payments, settlements);

@@ -16,6 +16,8 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.crypto.SigningKey;
 
 /** Open-loop load in virtual time, against guarantors that can vote for 200 payments per second each. The
  * lower bound of the limit is scaled down with that capacity. */
@@ -88,8 +90,11 @@ class OverloadTest {
     @Test
     void abusiveMerchantDoesNotStarveAnother() {
         Source honest = new Source(fixture.terminal, true, CAPACITY_PER_SECOND / 10);
-        GatewayCredential abuserCredential =
-                fixture.tokens.issueMerchantCredential(fixture.keys.createKey().getPublicKey());
+        SigningKey abuserKey = fixture.keys.createKey();
+        fixture.submitOperation(
+                new Operation.RegisterReversalKey(fixture.secrets.reversalKey().getPublicKey()), abuserKey);
+        fixture.runBatches(2);
+        GatewayCredential abuserCredential = fixture.tokens.issueMerchantCredential(abuserKey.getPublicKey());
         Source abuser = new Source(abuserCredential, false, 3 * CAPACITY_PER_SECOND);
         runLoad(2, abuser, honest);
 

@@ -133,19 +133,77 @@ class ReversalTest {
                 .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
     }
 
+    /** Two lying operators make an honest spend look like a raced one while a third is down. */
     @Test
-    void contestedCompletionBacksOffButFinishes() {
-        Spend rival = payer.signConflict(payment).spend();
-        fixture.guarantors.subList(3, 5).forEach(guarantor -> guarantor.tryRecord(rival));
+    void contestedCompletionsAreProbedRarelyAndFinishWithinTwoBatchesOfTheRecovery() {
+        fixture.setBehaviour(Behaviour.FALSE_REFUSALS, 3, 4);
         fixture.setBehaviour(Behaviour.UNAVAILABLE, 0);
-        reverse(fixture.terminal);
-        fixture.runBatches(60);
-        assertThat(fixture.guarantors.getFirst().requestedCount).isBetween(2, 10);
+        for (int count = 0; count < 50; count++) {
+            fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()));
+        }
+        fixture.runBatches(600);
+        assertThat(fixture.guarantors.getFirst().requestedCount).isBetween(50, 50 + 610);
 
         fixture.setBehaviour(Behaviour.HONEST, 0);
-        fixture.runBatches(60);
+        fixture.runBatches(2);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(50 * PRICE);
+    }
+
+    /** Each spend is an outbox entry of its own, and the quorum needs an operator that answers after 400 ms. */
+    @Test
+    void backlogOfAnOutageDrainsOverSlowLinks() {
+        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1, 2);
+        for (int count = 0; count < 2_000; count++) {
+            fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()));
+        }
+
+        fixture.guarantors.getFirst().delay = Duration.ofMillis(400);
+        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.runBatches(10);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(2_000 * PRICE);
+    }
+
+    /** Only a terminal that breaks the protocol can do this, and only its own merchant loses the sale. */
+    @Test
+    void resubmissionAtAnotherGatewayCannotChargeTheOwner() {
+        assertThat(reverse(fixture.terminal).state()).isEqualTo(State.VOIDED);
+
+        fixture.submitPayment(1, fixture.createRequest(payment));
+        fixture.runBatches(3);
 
         assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+        assertThat(fixture.getBalance(fixture.merchant)).isZero();
+        assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.VOIDED);
+    }
+
+    @Test
+    void paymentsAreRefusedBeforeAnyVoteWhileTheReversalKeyIsUnregistered() {
+        registerReversalKey(fixture.keys.createKey().getPublicKey());
+        // The ledger is not on the payment path, so the first payment only starts the lookup.
+        fixture.submitPayment(payment);
+        fixture.runBatches(1);
+        int requestedCount = fixture.countRequestedVotes();
+
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal())
+                .isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+        assertThat(fixture.countRequestedVotes()).isEqualTo(requestedCount);
+
+        registerReversalKey(fixture.secrets.reversalKey().getPublicKey());
+        fixture.runBatches(1);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void refusedReversalStopsThePaymentsOfAMerchantThatReplacedItsKey() {
+        fixture.submitPayment(payment);
+        registerReversalKey(fixture.keys.createKey().getPublicKey());
+
+        assertThat(reverse(fixture.terminal).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal())
+                .isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
     }
 
     @Test
@@ -155,7 +213,7 @@ class ReversalTest {
         fixture.setBehaviour(Behaviour.UNAVAILABLE, 0);
         reverse(fixture.terminal);
 
-        fixture.simulation.runFor(Duration.ofMinutes(9));
+        fixture.simulation.runFor(Duration.ofMinutes(61));
 
         assertThat(fixture.gateways)
                 .allMatch(node -> node.getStatus().get("completion_entries").equals(0));

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.gateway.GatewayClient;
-import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -24,30 +23,24 @@ import org.signonce.runtime.rpc.Endpoint;
 final class ReversalQueue {
     private static final int MIN_WINDOW = 4;
     private static final int MAX_WINDOW = 1024;
-
-    /** Later reversals wait without their lock proofs, which are most of their memory, and fetch them when sent. */
+    /** Later reversals drop their lock proofs, which are most of their memory. The gateway fetches them again. */
     private static final int MAX_QUEUED_WITH_PROOFS = 50_000;
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    /** Each call to a silent gateway blocks a part of the window until its timeout, so such calls must be rare. */
+    private static final long EXCLUSION_MILLIS = 10_000;
 
     /** One pending reversal. */
-    record Reversal(long intentId, ReversalRequest request, int attemptIndex) {
-        Reversal withLocks(List<ProvenLock> locks) {
-            return new Reversal(
-                    intentId, new ReversalRequest(request.credential(), request.signedSpend(), locks), attemptIndex);
-        }
-    }
+    record Reversal(long intentId, ReversalRequest request) {}
 
     private final Environment environment;
     private final GatewayRouter router;
     private final GatewayClient client;
-    private final LockLookup lockLookup;
     private final BiConsumer<Reversal, SettlementOutcome> onFinished;
     private final Backoff backoff;
     private final ArrayDeque<Reversal> queue = new ArrayDeque<>();
-
-    /** Counted as in flight, and sent with the next round. */
-    private final List<Reversal> ready = new ArrayList<>();
+    /** The monotonic time at which each gateway last failed a reversal for a reason of its own. */
+    private final Map<Endpoint, Long> failureTimesMillis = new LinkedHashMap<>();
 
     /** Grows with each receipt and shrinks with each refusal for overload, which costs the gateway a decode. */
     private int window = MAX_WINDOW;
@@ -55,27 +48,25 @@ final class ReversalQueue {
     private int inFlightCount;
     private boolean roundScheduled;
 
-    ReversalQueue(
-            Environment environment,
-            GatewayRouter router,
-            LockLookup lockLookup,
-            BiConsumer<Reversal, SettlementOutcome> onFinished) {
+    ReversalQueue(Environment environment, GatewayRouter router, BiConsumer<Reversal, SettlementOutcome> onFinished) {
         this.environment = environment;
         this.router = router;
-        this.lockLookup = lockLookup;
         this.client = new GatewayClient(environment);
         this.onFinished = onFinished;
         this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.getRandom());
     }
 
     void add(long intentId, ReversalRequest request) {
-        Reversal reversal = new Reversal(intentId, request, 0);
-        queue.addLast(queue.size() < MAX_QUEUED_WITH_PROOFS ? reversal : reversal.withLocks(List.of()));
+        queue.addLast(new Reversal(
+                intentId,
+                queue.size() < MAX_QUEUED_WITH_PROOFS
+                        ? request
+                        : new ReversalRequest(request.credential(), request.signedSpend(), List.of())));
         scheduleRound();
     }
 
     private void scheduleRound() {
-        if (!roundScheduled && (!ready.isEmpty() || (!queue.isEmpty() && inFlightCount < window))) {
+        if (!roundScheduled && !queue.isEmpty() && inFlightCount < window) {
             roundScheduled = true;
             environment.schedule(backoff.nextDelay(), this::sendRound);
         }
@@ -83,35 +74,35 @@ final class ReversalQueue {
 
     private void sendRound() {
         roundScheduled = false;
-        for (; inFlightCount < window && !queue.isEmpty(); inFlightCount++) {
-            prepareReversal(queue.removeFirst());
-        }
+        long nowMillis = environment.getMonotonicMillis();
+        failureTimesMillis.values().removeIf(timeMillis -> nowMillis - timeMillis >= EXCLUSION_MILLIS);
+        List<Endpoint> excluded = new ArrayList<>(failureTimesMillis.keySet());
         Map<Endpoint, List<Reversal>> batches = new LinkedHashMap<>();
-        for (Reversal reversal : ready) {
-            long partitionKey = reversal.request().signedSpend().spend().partitionKey();
-            batches.computeIfAbsent(router.selectGateway(partitionKey, reversal.attemptIndex()), _ -> new ArrayList<>())
+        for (; inFlightCount < window && !queue.isEmpty(); inFlightCount++) {
+            Reversal reversal = queue.removeFirst();
+            batches.computeIfAbsent(selectGateway(reversal, excluded), _ -> new ArrayList<>())
                     .add(reversal);
         }
-        ready.clear();
         batches.forEach((gateway, batch) -> client.reversePayments(
                 gateway,
                 batch.stream().map(Reversal::request).toList(),
                 CALL_TIMEOUT,
-                (index, outcome) -> handleOutcome(batch.get(index), outcome)));
+                (index, outcome) -> handleOutcome(gateway, batch.get(index), outcome)));
     }
 
-    private void prepareReversal(Reversal reversal) {
-        if (reversal.request().locks().isEmpty()) {
-            lockLookup.fetchLocks(reversal.request().signedSpend().spend(), locks -> {
-                ready.add(reversal.withLocks(locks));
-                scheduleRound();
-            });
-        } else {
-            ready.add(reversal);
+    /** Once every gateway has failed, the fault is probably elsewhere, and all are tried again in order. */
+    private Endpoint selectGateway(Reversal reversal, List<Endpoint> excluded) {
+        long partitionKey = reversal.request().signedSpend().spend().partitionKey();
+        Endpoint gateway = router.selectGateway(partitionKey, excluded);
+        if (gateway != null) {
+            return gateway;
         }
+        failureTimesMillis.clear();
+        excluded.clear();
+        return selectGateway(reversal, excluded);
     }
 
-    private void handleOutcome(Reversal reversal, SettlementOutcome outcome) {
+    private void handleOutcome(Endpoint gateway, Reversal reversal, SettlementOutcome outcome) {
         inFlightCount--;
         // A final refusal means that the spend is invalid and can never be settled. A rejected credential says
         // nothing about the spend, so that reversal stays queued.
@@ -122,8 +113,12 @@ final class ReversalQueue {
             window = Math.min(MAX_WINDOW, window + 1);
             onFinished.accept(reversal, outcome);
         } else {
-            window = Math.max(MIN_WINDOW, window - (refusal == RefusalCode.OVERLOADED ? 2 : 0));
-            queue.addLast(new Reversal(reversal.intentId(), reversal.request(), reversal.attemptIndex() + 1));
+            if (refusal == RefusalCode.OVERLOADED) {
+                window = Math.max(MIN_WINDOW, window - 2);
+            } else if (refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.UNAUTHENTICATED) {
+                failureTimesMillis.put(gateway, environment.getMonotonicMillis());
+            }
+            queue.addLast(reversal);
         }
         scheduleRound();
     }

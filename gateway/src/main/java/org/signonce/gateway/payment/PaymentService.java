@@ -37,6 +37,7 @@ public final class PaymentService {
     private final Receiver receiver;
     private final CertificateStore certificates;
     private final RecentReversals reversals;
+    private final ReversalKeyCache reversalKeys;
     private final PaymentMetrics metrics;
     private final AttemptTable attempts = new AttemptTable();
     private final Map<Integer, PaymentBatcher> batchersByCommittee = new HashMap<>();
@@ -49,7 +50,8 @@ public final class PaymentService {
             AdmissionControl admission,
             Receiver receiver,
             CertificateStore certificates,
-            RecentReversals reversals) {
+            RecentReversals reversals,
+            ReversalKeyCache reversalKeys) {
         this.environment = environment;
         this.config = config;
         this.authorizer = authorizer;
@@ -57,6 +59,7 @@ public final class PaymentService {
         this.receiver = receiver;
         this.certificates = certificates;
         this.reversals = reversals;
+        this.reversalKeys = reversalKeys;
         this.metrics = new PaymentMetrics(environment.getMetrics());
     }
 
@@ -71,6 +74,9 @@ public final class PaymentService {
         RefusalCode refusal = authorizer.checkPayment(request);
         if (refusal == null && reversals.contains(request.payment().spend())) {
             refusal = RefusalCode.REVERSED;
+        }
+        if (refusal == null && reversalKeys.isKeyMissing(request.credential(), nowMillis)) {
+            refusal = RefusalCode.REVERSAL_KEY_UNREGISTERED;
         }
         if (refusal == null) {
             PaymentAttempt running = attempts.findAttempt(request, nowMillis);

@@ -9,12 +9,8 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Encodable;
 
-/**
- * The payload of a completion entry: reversed spends of one committee.
- *
- * @param delayMillis how long to wait before the next attempt
- */
-record CompletionBatch(long delayMillis, List<ReversedSpend> spends) implements Encodable {
+/** The payload of a completion entry: reversed spends of one committee. */
+record CompletionBatch(List<ReversedSpend> spends) implements Encodable {
     static final int MAX_SPENDS = 32;
     static final Codec<CompletionBatch> CODEC = Codec.of(CompletionBatch::readFrom);
 
@@ -36,12 +32,11 @@ record CompletionBatch(long delayMillis, List<ReversedSpend> spends) implements 
 
     static CompletionBatch readFrom(ByteReader reader) {
         reader.expectVersion("completion batch", VERSION);
-        return new CompletionBatch(
-                reader.readVarint(), reader.readList("spend count", MAX_SPENDS, ReversedSpend::readFrom));
+        return new CompletionBatch(reader.readList("spend count", MAX_SPENDS, ReversedSpend::readFrom));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeByte(VERSION).writeVarint(delayMillis).writeList(spends);
+        writer.writeByte(VERSION).writeList(spends);
     }
 }

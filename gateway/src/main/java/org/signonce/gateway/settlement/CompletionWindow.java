@@ -2,68 +2,86 @@ package org.signonce.gateway.settlement;
 
 import java.time.Duration;
 import org.signonce.gateway.payment.AdmissionControl;
-import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 
 /**
- * Limits the completions in flight to what the guarantors answer quickly, so that they build no queue in front of
- * payments. The window grows by a quarter per fast round trip and halves per slow one.
+ * Limits the reversed spends of one committee that wait for votes, so that they use spare capacity and build only a short
+ * queue in front of payments. As in LEDBAT (RFC 6817), the queueing delay is a round's latency minus the lowest recent
+ * one, so distant or slow operators do not count as a queue. See journal/failed-taps.md.
  */
 final class CompletionWindow {
-    private static final int MIN_BYTES = 32 << 10;
-    private static final int MAX_BYTES = 1 << 20;
-    /** An entry also costs a round of messages and fsyncs, however small it is. */
-    private static final int ENTRY_OVERHEAD_BYTES = 8 << 10;
+    private static final int MIN_SPENDS = 8;
+    private static final int MAX_SPENDS = 4_096;
+    /** While payments are short of capacity, one spend is in flight for this many payments. */
+    private static final int PAYMENTS_PER_SPEND = 32;
 
-    private static final long MAX_FAST_MILLIS = 100;
-    /** An attempt that waits for silent operators uses no capacity, so it leaves the window after this time. */
+    private static final long MAX_QUEUEING_MILLIS = 50;
+    /** The lowest latency is taken over the current and the previous period of this length. */
+    private static final long BASE_PERIOD_MILLIS = 2_000;
+    /** A round that waits for silent operators uses no capacity, so it leaves the window after this time. */
     private static final Duration MAX_SLOT_TIME = Duration.ofMillis(250);
 
     private final Environment environment;
     private final AdmissionControl admission;
-    private final Runnable onSlotReleased;
-    private long limitBytes = MIN_BYTES;
-    private long bytesInFlight;
+    private int limit = MIN_SPENDS;
+    private int inFlightCount;
+    private long periodIndex;
+    private long minLatencyMillis = Long.MAX_VALUE;
+    private long previousMinLatencyMillis = Long.MAX_VALUE;
 
-    CompletionWindow(Environment environment, AdmissionControl admission, Runnable onSlotReleased) {
-        this.admission = admission;
+    CompletionWindow(Environment environment, AdmissionControl admission) {
         this.environment = environment;
-        this.onSlotReleased = onSlotReleased;
+        this.admission = admission;
     }
 
-    boolean hasCapacity() {
-        return bytesInFlight < limitBytes;
+    /** Returns how many more spends may start now; negative if too many have. */
+    int getFreeCount() {
+        int share = Math.max(1, admission.getInFlightCount() / PAYMENTS_PER_SPEND);
+        return (admission.isCongested() ? Math.min(limit, share) : limit) - inFlightCount;
     }
 
-    Slot acquireSlot(int payloadBytes) {
-        int bytes = payloadBytes + ENTRY_OVERHEAD_BYTES;
-        bytesInFlight += bytes;
-        return new Slot(bytes);
+    Slot acquireSlot(int spendCount) {
+        inFlightCount += spendCount;
+        Slot slot = new Slot(spendCount);
+        environment.schedule(MAX_SLOT_TIME, slot::release);
+        return slot;
     }
 
-    /** The share of one outbox entry. */
+    /** Returns the part of {@code latencyMillis} that exceeds the lowest recent latency. */
+    private long measureQueueingMillis(long latencyMillis) {
+        long index = Math.floorDiv(environment.getMonotonicMillis(), BASE_PERIOD_MILLIS);
+        if (index != periodIndex) {
+            previousMinLatencyMillis = index == periodIndex + 1 ? minLatencyMillis : Long.MAX_VALUE;
+            minLatencyMillis = Long.MAX_VALUE;
+            periodIndex = index;
+        }
+        minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
+        return latencyMillis - Math.min(minLatencyMillis, previousMinLatencyMillis);
+    }
+
+    /** The share of one round. */
     final class Slot {
-        private final long startMillis = environment.getMonotonicMillis();
-        private final Cancellable timer = environment.schedule(MAX_SLOT_TIME, () -> release(false));
-        private int bytes;
+        private final int spendCount;
+        private final boolean isLimitReached = 2 * inFlightCount >= limit;
+        private boolean isReleased;
 
-        private Slot(int bytes) {
-            this.bytes = bytes;
+        private Slot(int spendCount) {
+            this.spendCount = spendCount;
         }
 
-        /** Only an attempt that got answers, as {@code hasProgress} says, shows that there is spare capacity. */
-        void release(boolean hasProgress) {
-            // With no payment to delay, a longer queue is harmless.
-            long maxFastMillis = admission.getInFlightCount() == 0 ? MAX_SLOT_TIME.toMillis() - 1 : MAX_FAST_MILLIS;
-            if (environment.getMonotonicMillis() - startMillis > maxFastMillis) {
-                limitBytes = Math.max(MIN_BYTES, limitBytes - bytes / 2);
-            } else if (hasProgress && 2 * bytesInFlight >= limitBytes) {
-                limitBytes = Math.min(MAX_BYTES, limitBytes + bytes / 4);
+        /** Over one round trip, the limit grows by half if answers were fast, and halves if they were slow. */
+        void recordLatency(long latencyMillis) {
+            int step = Math.ceilDiv(spendCount, 2);
+            if (measureQueueingMillis(latencyMillis) > MAX_QUEUEING_MILLIS) {
+                limit = Math.max(MIN_SPENDS, limit - step);
+            } else if (isLimitReached) {
+                limit = Math.min(MAX_SPENDS, limit + step);
             }
-            timer.cancel();
-            bytesInFlight -= bytes;
-            bytes = 0;
-            environment.execute(onSlotReleased);
+        }
+
+        void release() {
+            inFlightCount -= isReleased ? 0 : spendCount;
+            isReleased = true;
         }
     }
 }

@@ -12,6 +12,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
 import org.signonce.gateway.payment.RecentReversals;
+import org.signonce.gateway.payment.ReversalKeyCache;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
@@ -32,7 +33,7 @@ import org.signonce.runtime.rpc.CallResult;
  * Serves reversals, refunds and status queries, independently of the transport. Used on the event loop.
  *
  * <p>Each method passes one outcome per request to its callback, possibly inside the call. The work is bounded, shared
- * fairly between merchants, and nearly stops while payments are short of capacity: every payment refused for overload
+ * fairly between merchants, and slows down while payments are short of capacity: every payment refused for overload
  * comes back as a reversal, which costs more than the payment would have.
  */
 public final class SettlementService {
@@ -46,6 +47,7 @@ public final class SettlementService {
     private final LedgerClient ledger;
     private final SpendCompleter completer;
     private final RecentReversals reversals;
+    private final ReversalKeyCache reversalKeys;
     private final BooleanSupplier isCongested;
     private final FairShareLimiter<PublicKey> orderLimiter = new FairShareLimiter<>();
     private final FairShareLimiter<PublicKey> queryLimiter = new FairShareLimiter<>();
@@ -65,6 +67,7 @@ public final class SettlementService {
             LedgerClient ledger,
             SpendCompleter completer,
             RecentReversals reversals,
+            ReversalKeyCache reversalKeys,
             BooleanSupplier isCongested) {
         this.environment = environment;
         this.networkId = networkId;
@@ -73,6 +76,7 @@ public final class SettlementService {
         this.ledger = ledger;
         this.completer = completer;
         this.reversals = reversals;
+        this.reversalKeys = reversalKeys;
         this.isCongested = isCongested;
     }
 
@@ -124,7 +128,7 @@ public final class SettlementService {
         List<Integer> admittedIndexes = new ArrayList<>();
         for (int index = 0; index < requests.size(); index++) {
             Q request = requests.get(index);
-            RefusalCode refusal = check.apply(request);
+            RefusalCode refusal = limiter.getTotalCount() < limit ? check.apply(request) : RefusalCode.OVERLOADED;
             if (refusal == null && limiter.tryAcquire(credentials.apply(request).merchant(), limit)) {
                 admittedIndexes.add(index);
             } else {
@@ -153,9 +157,11 @@ public final class SettlementService {
         submitOperations(requests, signer, outcomes -> {
             List<ReversedSpend> voided = new ArrayList<>();
             for (int index = 0; index < requests.size(); index++) {
+                ReversalRequest request = requests.get(index);
                 if (outcomes.get(index).state() == SettlementOutcome.State.VOIDED) {
-                    ReversalRequest request = requests.get(index);
                     voided.add(new ReversedSpend(request.signedSpend(), request.locks()));
+                } else if (outcomes.get(index).refusal() == RefusalCode.REVERSAL_KEY_UNREGISTERED) {
+                    reversalKeys.recordMissingKey(request.credential().merchant());
                 }
             }
             completer.addSpends(

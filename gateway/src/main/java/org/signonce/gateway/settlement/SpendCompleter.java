@@ -1,8 +1,9 @@
 package org.signonce.gateway.settlement;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,32 +17,33 @@ import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
+import org.signonce.gateway.settlement.CompletionQueue.Task;
+import org.signonce.gateway.settlement.CompletionRound.RetryReason;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 
 /**
  * Collects and submits the certificates of reversed spends, so that the ledger returns their amounts to the owners long
- * before the fallback time. The work is in a replicated outbox, and yields to payments.
+ * before the fallback time. The work is in a replicated outbox, whose entries are merged into rounds.
  */
 public final class SpendCompleter implements Outbox.Processor {
-    private static final Duration PAUSE = Duration.ofMillis(250);
-    private static final long FIRST_CONTESTED_DELAY_MILLIS = 500;
-    /** A contested spend is given up after this delay, so that races during an outage cannot fill the outbox. */
-    private static final long LAST_CONTESTED_DELAY_MILLIS = 256_000;
+    /** Entries that arrive within this time share a round. */
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(25);
+
+    private static final int SPENDS_PER_ROUND = 256;
 
     private final Environment environment;
     private final NetworkId networkId;
-    private final Receiver receiver;
-    private final LedgerClient ledger;
-    private final CertificateStore certificates;
+    private final CompletionRound.Context roundContext;
     private final Outbox outbox;
     private final AdmissionControl admission;
-    private final Map<Integer, CommitteeQueue> queuesByCommittee = new HashMap<>();
+    private final Map<Integer, CommitteeWorker> workersByCommittee = new HashMap<>();
 
-    /** {@code isRetry} is true once the entry has waited for a delay. */
-    private record Task(OutboxEntry entry, boolean isRetry) {}
+    private record LoadedTask(Task task, List<ReversedSpend> spends) {}
 
+    /** {@code ledger} must make one attempt per call. */
     public SpendCompleter(
             Environment environment,
             NetworkId networkId,
@@ -52,18 +54,16 @@ public final class SpendCompleter implements Outbox.Processor {
             AdmissionControl admission) {
         this.environment = environment;
         this.networkId = networkId;
-        this.receiver = receiver;
-        this.ledger = ledger;
-        this.certificates = certificates;
+        this.roundContext = new CompletionRound.Context(environment, receiver, new LockFetcher(ledger), certificates);
         this.outbox = outbox;
         this.admission = admission;
     }
 
     @Override
     public void processEntry(OutboxEntry entry) {
-        queuesByCommittee
-                .computeIfAbsent(entry.getRoute(), _ -> new CommitteeQueue())
-                .addTask(new Task(entry, false));
+        CommitteeWorker worker = workersByCommittee.computeIfAbsent(entry.getRoute(), _ -> new CommitteeWorker());
+        worker.queue.addEntry(entry);
+        worker.scheduleRounds();
     }
 
     /** A peer would ask the same operators. */
@@ -84,116 +84,127 @@ public final class SpendCompleter implements Outbox.Processor {
                     .computeIfAbsent(spend.signedSpend().spend().committeeId(), _ -> new ArrayList<>())
                     .add(spend);
         }
-        appendBatches(
-                spendsByCommittee.values().stream()
-                        .flatMap(group -> group.stream().gather(Gatherers.windowFixed(CompletionBatch.MAX_SPENDS)))
-                        .map(chunk -> new CompletionBatch(0, chunk))
-                        .toList(),
-                callback);
+        appendGroups(spendsByCommittee.values(), callback);
     }
 
-    /** Appends the batches that are not empty. {@code callback} learns whether all of them became durable. */
-    private void appendBatches(List<CompletionBatch> batches, Consumer<Boolean> callback) {
-        List<CompletionBatch> appended =
-                batches.stream().filter(batch -> !batch.spends().isEmpty()).toList();
-        if (appended.isEmpty()) {
+    /** Appends groups of spends of one committee each. {@code callback} learns whether all of them became durable. */
+    private void appendGroups(Collection<List<ReversedSpend>> groups, Consumer<Boolean> callback) {
+        List<CompletionBatch> batches = groups.stream()
+                .flatMap(group -> group.stream().gather(Gatherers.windowFixed(CompletionBatch.MAX_SPENDS)))
+                .map(CompletionBatch::new)
+                .toList();
+        if (batches.isEmpty()) {
             callback.accept(true);
         }
         List<Boolean> results = new ArrayList<>();
-        for (CompletionBatch batch : appended) {
+        for (CompletionBatch batch : batches) {
             int committeeId = batch.spends().getFirst().signedSpend().spend().committeeId();
             outbox.append(committeeId, 0, batch.encode(), isDurable -> {
                 results.add(isDurable);
-                if (results.size() == appended.size()) {
+                if (results.size() == batches.size()) {
                     callback.accept(!results.contains(false));
                 }
             });
         }
     }
 
-    /** The entries of one committee, whose outage must not hold up the others. */
-    private final class CommitteeQueue {
-        private final ArrayDeque<Task> newTasks = new ArrayDeque<>();
-        /** These wait for the new tasks, so that raced spends cannot delay honest ones. */
-        private final ArrayDeque<Task> retryTasks = new ArrayDeque<>();
+    private void readSpends(Task task, Consumer<List<ReversedSpend>> callback) {
+        outbox.readPayload(
+                task.entry(),
+                payload -> callback.accept(
+                        CompletionBatch.CODEC.decode(networkId, payload).spends()));
+    }
 
-        private final CompletionWindow window = new CompletionWindow(environment, admission, this::startTasks);
-        private boolean isPaused;
+    /** Runs the rounds of one committee, whose outage must not hold up the others. */
+    private final class CommitteeWorker {
+        private final CompletionQueue queue = new CompletionQueue();
+        private final CompletionWindow window = new CompletionWindow(environment, admission);
+        private boolean isScheduled;
 
-        void addTask(Task task) {
-            (task.isRetry ? retryTasks : newTasks).addLast(task);
-            environment.execute(this::startTasks);
-        }
-
-        private void startTasks() {
-            while (!isPaused && !(newTasks.isEmpty() && retryTasks.isEmpty()) && window.hasCapacity()) {
-                if (!certificates.isWritable()) {
-                    pause();
-                    return;
-                }
-                startTask((newTasks.isEmpty() ? retryTasks : newTasks).removeFirst());
-                if (admission.isCongested()) {
-                    pause();
-                }
+        void scheduleRounds() {
+            if (!isScheduled && !queue.isEmpty()) {
+                isScheduled = true;
+                environment.schedule(ROUND_INTERVAL, () -> {
+                    abandonExpiredTasks();
+                    loadRound(new ArrayList<>(), new ArrayList<>());
+                });
             }
         }
 
-        private void startTask(Task task) {
-            CompletionWindow.Slot slot = window.acquireSlot(task.entry.getPayloadBytes());
-            outbox.readPayload(task.entry, payload -> {
-                CompletionBatch batch = CompletionBatch.CODEC.decode(networkId, payload);
-                if (batch.delayMillis() > 0 && !task.isRetry) {
-                    slot.release(false);
-                    retryLater(task.entry, Duration.ofMillis(batch.delayMillis()));
-                    return;
-                }
-                new CompletionAttempt(
-                                environment.getMetrics(),
-                                receiver,
-                                ledger,
-                                certificates,
-                                () -> slot.release(true),
-                                result -> {
-                                    slot.release(false);
-                                    handleResult(task.entry, batch, result);
-                                })
-                        .start(batch.spends());
-            });
+        /** Reads due entries until they fill a round, starts it, and goes on while there is capacity for another. */
+        private void loadRound(List<LoadedTask> tasks, List<ReversedSpend> spends) {
+            Task task = spends.size() < Math.min(SPENDS_PER_ROUND, window.getFreeCount())
+                            && roundContext.certificates().isWritable()
+                    ? queue.pollTask(environment.getMonotonicMillis())
+                    : null;
+            if (task != null) {
+                readSpends(task, taskSpends -> {
+                    tasks.add(new LoadedTask(task, taskSpends));
+                    spends.addAll(taskSpends);
+                    loadRound(tasks, spends);
+                });
+            } else if (tasks.isEmpty()) {
+                isScheduled = false;
+                scheduleRounds();
+            } else {
+                startRound(tasks, spends);
+                environment.execute(() -> loadRound(new ArrayList<>(), new ArrayList<>()));
+            }
         }
 
-        /** Replaces the entry by what remains of it, so that a spend that waits for long retains no old log. */
-        private void handleResult(OutboxEntry entry, CompletionBatch batch, CompletionAttempt.Result result) {
-            if (result.unanswered().size() == batch.spends().size() || !outbox.isWritable()) {
-                retryLater(entry, PAUSE);
+        private void startRound(List<LoadedTask> tasks, List<ReversedSpend> spends) {
+            new CompletionRound(
+                            roundContext,
+                            window.acquireSlot(spends.size()),
+                            reasons -> tasks.forEach(task -> finishTask(task, reasons)))
+                    .start(spends);
+        }
+
+        /** Releases the entry, queues it again, or replaces it by what remains of it, with one entry per reason. */
+        private void finishTask(LoadedTask loaded, Map<Hash, RetryReason> retryReasons) {
+            Map<RetryReason, List<ReversedSpend>> remainders = new EnumMap<>(RetryReason.class);
+            for (ReversedSpend spend : loaded.spends) {
+                RetryReason reason = retryReasons.get(spend.signedSpend().id());
+                if (reason != null) {
+                    remainders.computeIfAbsent(reason, _ -> new ArrayList<>()).add(spend);
+                }
+            }
+            for (var remainder : remainders.entrySet()) {
+                if (remainder.getValue().size() == loaded.spends.size()) {
+                    retryTask(loaded.task, remainder.getKey());
+                    return;
+                }
+            }
+            if (!remainders.isEmpty() && !outbox.isWritable()) {
+                retryTask(loaded.task, RetryReason.UNANSWERED);
                 return;
             }
-            List<CompletionBatch> successors = new ArrayList<>(List.of(new CompletionBatch(0, result.unanswered())));
-            if (batch.delayMillis() < LAST_CONTESTED_DELAY_MILLIS) {
-                long delayMillis = Math.max(2 * batch.delayMillis(), FIRST_CONTESTED_DELAY_MILLIS);
-                successors.add(new CompletionBatch(delayMillis, result.contested()));
-            } else {
-                CompletionAttempt.getAbandonedCounter(environment.getMetrics(), RefusalCode.QUORUM_UNAVAILABLE)
-                        .add(result.contested().size());
-            }
-            appendBatches(successors, isDurable -> {
+            queue.recordProgress(loaded.task);
+            appendGroups(remainders.values(), isDurable -> {
                 if (isDurable) {
-                    outbox.release(entry);
+                    outbox.release(loaded.task.entry());
                 } else {
-                    retryLater(entry, PAUSE);
+                    retryTask(loaded.task, RetryReason.UNANSWERED);
                 }
             });
         }
 
-        private void retryLater(OutboxEntry entry, Duration delay) {
-            environment.schedule(delay, () -> addTask(new Task(entry, true)));
+        private void retryTask(Task task, RetryReason reason) {
+            queue.addRetry(task, reason, environment.getMonotonicMillis());
+            scheduleRounds();
         }
 
-        private void pause() {
-            isPaused = true;
-            environment.schedule(PAUSE, () -> {
-                isPaused = false;
-                startTasks();
-            });
+        private void abandonExpiredTasks() {
+            long nowMillis = environment.getMonotonicMillis();
+            for (Task task = queue.pollExpiredTask(nowMillis); task != null; task = queue.pollExpiredTask(nowMillis)) {
+                OutboxEntry entry = task.entry();
+                readSpends(task, spends -> {
+                    roundContext
+                            .getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE)
+                            .add(spends.size());
+                    outbox.release(entry);
+                });
+            }
         }
     }
 }
