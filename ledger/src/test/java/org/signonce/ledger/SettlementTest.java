@@ -19,6 +19,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
@@ -76,6 +77,25 @@ class SettlementTest {
                 .extracting(Decision::outcome)
                 .containsExactly(Outcome.SETTLED, Outcome.CLAIMED, Outcome.CLAIMED);
         assertThat(ledger.getLock(lock.lock()).spentAmount()).isEqualTo(spendCount + 2);
+    }
+
+    @Test
+    void spentRangesNeverIncludeACoinThatCanStillBeSpent() {
+        SignedSpend first = ledger.createSpend(lock, 0, 1, merchant);
+        ledger.submit(List.of(ledger.certify(first), ledger.certify(ledger.createSpend(lock, 2, 1, merchant))));
+        long partitionKey = first.spend().partitionKey();
+        List<LockReference> references = List.of(
+                new LockReference(partitionKey, lock.id().word0(), lock.id().word1()),
+                new LockReference(partitionKey, lock.id().word0(), ~lock.id().word1()));
+        assertThat(ledger.<List<IntervalSet>>call(callback -> ledger.client.getSpentRanges(references, callback)))
+                .containsExactly(IntervalSet.ofBounds(0, 1, 2, 3), IntervalSet.ofBounds(0, Long.MAX_VALUE));
+
+        ledger.submit(IntStream.range(2, LockStatus.MAX_SPENT_RANGES + 1)
+                .mapToObj(index -> ledger.certify(ledger.createSpend(lock, 2L * index, 1, merchant)))
+                .toList());
+
+        assertThat(ledger.<List<IntervalSet>>call(callback -> ledger.client.getSpentRanges(references, callback)))
+                .startsWith(IntervalSet.EMPTY);
     }
 
     @Test

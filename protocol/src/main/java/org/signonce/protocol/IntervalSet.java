@@ -18,6 +18,16 @@ public final class IntervalSet implements Encodable {
         this.bounds = bounds;
     }
 
+    /** {@code bounds} alternates starts and ends, and must increase strictly from 0 or more. */
+    public static IntervalSet ofBounds(long... bounds) {
+        Arguments.requireInRange("bound count modulo 2", bounds.length % 2, 0, 0);
+        for (int index = 0; index < bounds.length; index++) {
+            Arguments.requireInRange(
+                    "interval bound", bounds[index], index == 0 ? 0 : bounds[index - 1] + 1, Long.MAX_VALUE);
+        }
+        return new IntervalSet(bounds.clone());
+    }
+
     public static IntervalSet readFrom(ByteReader reader) {
         long[] bounds = new long[2 * reader.readCount("interval count", Integer.MAX_VALUE / 2)];
         long bound = 0;

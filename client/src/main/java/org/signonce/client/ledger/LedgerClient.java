@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
@@ -18,6 +19,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
+import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
@@ -220,6 +222,18 @@ public final class LedgerClient {
                                 call(partition, LedgerMethods.GET_SPEND_STATUSES, chunk, onAnswered),
                         callback)
                 .start(environment, routing::getSpendPartition);
+    }
+
+    /** See {@link LedgerMethods#GET_SPENT_RANGES}. */
+    public void getSpentRanges(List<LockReference> locks, Consumer<CallResult<List<IntervalSet>>> callback) {
+        new PartitionedCall<LockReference, IntervalSet>(
+                        locks,
+                        _ -> 1,
+                        LedgerMethods.MAX_LOCK_REFERENCES,
+                        (partition, chunk, onAnswered) ->
+                                call(partition, LedgerMethods.GET_SPENT_RANGES, chunk, onAnswered),
+                        callback)
+                .start(environment, routing::getLockPartition);
     }
 
     /** Returns, for each spend, up to four settled certificates that conflict with it. */

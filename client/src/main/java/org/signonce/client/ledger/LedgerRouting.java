@@ -2,6 +2,7 @@ package org.signonce.client.ledger;
 
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
@@ -20,6 +21,10 @@ public record LedgerRouting(NetworkDirectory directory) {
     public int getLockPartition(int committeeId, PublicKey owner) {
         return directory.getLedgerPartitionIndex(
                 PartitionKey.compute(directory.parameters().networkId(), committeeId, owner));
+    }
+
+    public int getLockPartition(LockReference lock) {
+        return directory.getLedgerPartitionIndex(lock.partitionKey());
     }
 
     public int getSpendPartition(Spend spend) {

@@ -13,7 +13,8 @@ import org.signonce.runtime.rpc.CallResult;
 
 /**
  * Raises the floor to the signed time of the ledger's newest batch, replicates it, and then deletes the locks below the
- * floor that all members hold. While the ledger is unreachable nothing is deleted and votes continue.
+ * floor that all members hold. While the ledger is unreachable nothing is deleted and votes continue. The same
+ * sweep finds the locks whose old records can be coalesced.
  */
 public final class ExpiryService {
     private static final long MIN_ROUND_INTERVAL_MILLIS = 1_000;
@@ -24,6 +25,7 @@ public final class ExpiryService {
     private final LockStore store;
     private final ReplicaSet replicas;
     private final LedgerClient ledger;
+    private final RecordCoalescer coalescer;
     private final int partitionCount;
     private final Duration roundInterval;
 
@@ -32,6 +34,7 @@ public final class ExpiryService {
         this.store = store;
         this.replicas = replicas;
         this.ledger = new LedgerClient(environment, directory);
+        this.coalescer = new RecordCoalescer(environment, directory, store.getTable(), replicas);
         this.partitionCount = directory.ledgerPartitions().size();
         this.roundInterval = Duration.ofMillis(
                 Math.max(MIN_ROUND_INTERVAL_MILLIS, directory.parameters().batchIntervalMillis()));
@@ -40,10 +43,12 @@ public final class ExpiryService {
     public void start() {
         int partition = partitionCount == 0 ? -1 : environment.getRandom().nextInt(partitionCount);
         runRound(partition);
+        coalescer.pollBusyLocks();
     }
 
     private void runRound(int partition) {
         replicas.deleteUnassignedRanges();
+        coalescer.beginSweep();
         if (partition >= 0) {
             ledger.getTimeMillis(partition, result -> {
                 if (result instanceof CallResult.Success<Long> success) {
@@ -71,7 +76,7 @@ public final class ExpiryService {
     private void sweepReplicas(Deque<Replica> pending, @Nullable KeyRange remainingKeys, Runnable onFinished) {
         Replica replica = pending.peek();
         if (replica == null) {
-            onFinished.run();
+            coalescer.finishSweepStep(true, onFinished);
             return;
         }
         KeyRange nextKeys = store.getTable()
@@ -79,10 +84,12 @@ public final class ExpiryService {
                         remainingKeys == null ? replica.getShardId().range() : remainingKeys,
                         replica.getCommittedFloorMillis(),
                         LockStore.getTimeSeconds(environment),
-                        LOCKS_PER_STEP);
+                        LOCKS_PER_STEP,
+                        coalescer::addSweptLock);
         if (nextKeys == null) {
             pending.remove();
         }
-        environment.schedule(STEP_DELAY, () -> sweepReplicas(pending, nextKeys, onFinished));
+        coalescer.finishSweepStep(
+                false, () -> environment.schedule(STEP_DELAY, () -> sweepReplicas(pending, nextKeys, onFinished)));
     }
 }

@@ -2,7 +2,11 @@ package org.signonce.guarantor.store;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -15,8 +19,13 @@ import org.signonce.protocol.crypto.NetworkId;
  */
 final class LockSegment {
     private static final int MAX_ENCODED_RECORDS = 48;
-    /** No state with more than the minimum number of exact records has a shorter encoding. */
-    private static final int MIN_COMPACTABLE_BYTES = (LockState.MIN_EXACT_RECORDS + 1) * LockValue.MIN_RECORD_BYTES;
+    /** Old records are coalesced in groups of at least this size, because each group costs a query of the ledger. */
+    private static final int MIN_OLD_RECORDS = 8;
+    /** No state with that many old records has a shorter encoding. */
+    private static final int MIN_COMPACTABLE_BYTES =
+            (LockState.MIN_EXACT_RECORDS + MIN_OLD_RECORDS) * LockValue.MIN_RECORD_BYTES;
+
+    private static final int MIN_BUSY_RECORDS = 4_096;
     /** A shorter value has room for another exact record. */
     private static final int MAX_APPENDABLE_BYTES = LockState.MAX_EXACT_RECORDS * LockValue.MIN_RECORD_BYTES;
 
@@ -26,6 +35,7 @@ final class LockSegment {
         final long hashSeed;
         final ByteWriter writer = new ByteWriter();
         final LockState importedState = new LockState();
+        final Set<LockKey> busyLocks = new LinkedHashSet<>();
         LockState scratchState = new LockState();
         long sequence;
 
@@ -88,9 +98,15 @@ final class LockSegment {
         if (gap < 0 || length == 0 || length >= MAX_APPENDABLE_BYTES) {
             applyChange(slot, loadState(slot), state -> {
                 boolean added = LockValue.addNewestRecord(state, range.start(), range.end(), spendId, timeSeconds);
-                return state.compact(timeSeconds) || added;
+                if (state.getRecordCount() >= MIN_BUSY_RECORDS) {
+                    context.busyLocks.add(range.lock());
+                }
+                return state.enforceLimits() || added;
             });
             return;
+        }
+        if (length >= MIN_BUSY_RECORDS * LockValue.MIN_RECORD_BYTES) {
+            context.busyLocks.add(range.lock());
         }
         long amount = range.end() - range.start();
         LockValue.writeAppendedRecord(writer, gap, amount, spendId, timeSeconds);
@@ -115,8 +131,7 @@ final class LockSegment {
             LockValue.readState(new ByteReader(context.networkId, page, offset, length), context.importedState);
             applyChange(slot, decodeState(slot), state -> {
                 boolean added = state.addAll(context.importedState);
-                // Time 0 applies the size bounds alone; the next sweep coalesces by age.
-                return state.compact(0) || added;
+                return state.enforceLimits() || added;
             });
         }
         raiseFallbackTime(slot, fallbackTimeMillis);
@@ -174,8 +189,8 @@ final class LockSegment {
         }
     }
 
-    /** Coalesces the old records of locks that are no longer being spent. */
-    void compactStates(long nowSeconds) {
+    /** Passes the locks that have enough old records to {@code consumer}. */
+    void findCoalescibleLocks(long nowSeconds, Consumer<LockKey> consumer) {
         if (!compactable) {
             return;
         }
@@ -183,9 +198,22 @@ final class LockSegment {
         for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
             int length = slots.getValueLength(slot);
             if (slots.isInRange(slot, keys) && (length == 0 || length >= MIN_COMPACTABLE_BYTES)) {
-                applyChange(slot, decodeState(slot), state -> state.compact(nowSeconds));
+                compactable = true;
+                if (decodeState(slot).countOldRecords(nowSeconds) >= MIN_OLD_RECORDS) {
+                    consumer.accept(slots.getKey(slot));
+                }
             }
         }
+    }
+
+    /** See {@link LockTable#coalesceLock}. */
+    int coalesceLock(int slot, IntervalSet spentRanges, long nowSeconds, boolean isForced) {
+        LockState decoded = decodeState(slot);
+        applyChange(slot, decoded, state -> {
+            boolean changed = state.coalesceOldRecords(spentRanges, nowSeconds, isForced);
+            return state.enforceLimits() || changed;
+        });
+        return decoded.countOldRecords(nowSeconds);
     }
 
     /** Like {@link #loadState}, for a rare access that should leave an encoded lock encoded. */

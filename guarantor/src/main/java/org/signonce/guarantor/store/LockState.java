@@ -1,6 +1,10 @@
 package org.signonce.guarantor.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.codec.ByteReader;
@@ -12,16 +16,18 @@ import org.signonce.protocol.crypto.Hash;
  * intervals, which refuse every spend. All ranges are disjoint. When a union meets two overlapping ranges that are not
  * the same record, both become an interval, so neither spend gets a vote again.
  *
- * <p>No operation ever shrinks the covered set. Record times decide only which spend IDs are forgotten, so a wrong clock
- * can cost a retry its vote but cannot cause a second signature.
+ * <p>No operation ever shrinks the covered set. Record times and the ledger's spent ranges decide only which spend IDs
+ * are forgotten and which gaps close, so wrong ones can cost a spend its vote but cannot cause a second signature.
  */
 public final class LockState {
     static final int MIN_EXACT_RECORDS = 16;
     static final int EXACT_RETENTION_SECONDS = 60;
-    /** Bounds the state of a lock that is spent thousands of times per second. */
-    static final int MAX_EXACT_RECORDS = 4096;
+    /** A lock that is spent thousands of times per second keeps this many settled records, and not those of a minute. */
+    static final int MAX_RECENT_RECORDS = 3_072;
+    /** The last resort, for a lock whose spends do not settle. */
+    static final int MAX_EXACT_RECORDS = 32_768;
 
-    static final int MAX_INTERVALS = 32;
+    static final int MAX_INTERVALS = 2_048;
 
     private static final int START = 0;
     private static final int END = 1;
@@ -108,14 +114,28 @@ public final class LockState {
         return changed;
     }
 
-    /** Applies the bounds on records and intervals as of {@code nowSeconds}, and returns whether the state changed. */
-    boolean compact(long nowSeconds) {
-        long cutoffSeconds = nowSeconds - EXACT_RETENTION_SECONDS;
-        boolean changed =
-                recordCount > MAX_EXACT_RECORDS || (recordCount > MIN_EXACT_RECORDS && oldestSeconds < cutoffSeconds);
-        if (changed) {
-            coalesceOldRecords(cutoffSeconds);
+    /** Returns how many records are neither among the newest nor recent, so that only an unsettled spend needs them. */
+    int countOldRecords(long nowSeconds) {
+        int recentCount = 0;
+        for (int index = 0; index < recordCount; index++) {
+            recentCount += get(index, TIME) >= nowSeconds - EXACT_RETENTION_SECONDS ? 1 : 0;
         }
+        return Math.max(0, recordCount - Math.clamp(recentCount, MIN_EXACT_RECORDS, MAX_RECENT_RECORDS));
+    }
+
+    /**
+     * Coalesces the old records that lie within {@code spentRanges}, or all old records if {@code isForced}, and closes
+     * the gaps within {@code spentRanges} between the intervals. Returns whether the state changed.
+     */
+    boolean coalesceOldRecords(IntervalSet spentRanges, long nowSeconds, boolean isForced) {
+        return coalesceOldest(countOldRecords(nowSeconds), spentRanges, isForced);
+    }
+
+    /** Applies the limits on records and intervals, and returns whether the state changed. */
+    boolean enforceLimits() {
+        // A quarter is freed at once, so that the cost per record stays constant.
+        boolean changed = recordCount > MAX_EXACT_RECORDS
+                && coalesceOldest(recordCount - MAX_EXACT_RECORDS * 3 / 4, IntervalSet.EMPTY, true);
         int excessCount = intervals.getIntervalCount() - MAX_INTERVALS;
         if (excessCount > 0) {
             // Wallets spend from left to right, so the lowest gaps are the oldest.
@@ -174,40 +194,68 @@ public final class LockState {
         }
         System.arraycopy(records, endIndex * STRIDE, records, startIndex * STRIDE, (recordCount - endIndex) * STRIDE);
         recordCount -= endIndex - startIndex;
+        updateCoveredAmount();
+        return true;
+    }
+
+    /** Merges the intervals and the eligible ones of the {@code oldCount} oldest records in one pass over both. */
+    private boolean coalesceOldest(int oldCount, IntervalSet spentRanges, boolean isForced) {
+        BitSet oldIndexes = findOldestRecords(oldCount);
+        LongArrayList bounds = new LongArrayList();
+        int intervalIndex = 0;
+        int keptCount = 0;
+        long keptEnd = 0;
+        for (int index = 0; index <= recordCount; index++) {
+            long start = index < recordCount ? get(index, START) : Long.MAX_VALUE;
+            for (; intervalIndex < getIntervalCount() && intervals.getStart(intervalIndex) < start; intervalIndex++) {
+                appendInterval(
+                        bounds,
+                        intervals.getStart(intervalIndex),
+                        intervals.getEnd(intervalIndex),
+                        keptEnd,
+                        spentRanges);
+            }
+            if (oldIndexes.get(index) && (isForced || spentRanges.contains(start, get(index, END)))) {
+                appendInterval(bounds, start, get(index, END), keptEnd, spentRanges);
+            } else if (index < recordCount) {
+                keptEnd = get(index, END);
+                System.arraycopy(records, index * STRIDE, records, keptCount++ * STRIDE, STRIDE);
+            }
+        }
+        IntervalSet previous = intervals;
+        intervals = IntervalSet.ofBounds(bounds.toLongArray());
+        recordCount = keptCount;
+        updateCoveredAmount();
+        return !intervals.equals(previous);
+    }
+
+    /** Extends the last interval instead if the gap before {@code start} is spent and holds no remaining record. */
+    private static void appendInterval(
+            LongArrayList bounds, long start, long end, long keptEnd, IntervalSet spentRanges) {
+        int lastIndex = bounds.size() - 1;
+        long lastEnd = lastIndex < 0 ? -1 : bounds.getLong(lastIndex);
+        if (lastEnd == start || (lastEnd >= keptEnd && spentRanges.contains(lastEnd, start))) {
+            bounds.set(lastIndex, end);
+        } else {
+            bounds.add(start);
+            bounds.add(end);
+        }
+    }
+
+    /** Among records of equal time, those with the lower offsets count as older. */
+    private BitSet findOldestRecords(int count) {
+        int[] indexes = IntStream.range(0, recordCount).toArray();
+        IntArrays.stableSort(indexes, (first, second) -> Long.compare(get(first, TIME), get(second, TIME)));
+        BitSet oldestIndexes = new BitSet();
+        Arrays.stream(indexes, 0, count).forEach(oldestIndexes::set);
+        return oldestIndexes;
+    }
+
+    private void updateCoveredAmount() {
         coveredAmount = intervals.getTotalLength();
         for (int index = 0; index < recordCount; index++) {
             coveredAmount += get(index, END) - get(index, START);
         }
-        return true;
-    }
-
-    private void coalesceOldRecords(long cutoffSeconds) {
-        long[] times = new long[recordCount];
-        int recentCount = 0;
-        for (int index = 0; index < recordCount; index++) {
-            times[index] = get(index, TIME);
-            recentCount += times[index] >= cutoffSeconds ? 1 : 0;
-        }
-        Arrays.sort(times);
-        // Above the cap a quarter is freed at once, so that the cost per record stays constant.
-        int keepCount =
-                recentCount > MAX_EXACT_RECORDS ? MAX_EXACT_RECORDS * 3 / 4 : Math.max(MIN_EXACT_RECORDS, recentCount);
-        int evictCount = recordCount - keepCount;
-        oldestSeconds = times[evictCount];
-        int tiedEvictCount = 0;
-        while (tiedEvictCount < evictCount && times[evictCount - 1 - tiedEvictCount] == oldestSeconds) {
-            tiedEvictCount++;
-        }
-        int keptCount = 0;
-        for (int index = 0; index < recordCount; index++) {
-            long timeSeconds = get(index, TIME);
-            if (timeSeconds < oldestSeconds || (timeSeconds == oldestSeconds && tiedEvictCount-- > 0)) {
-                intervals = intervals.add(get(index, START), get(index, END));
-            } else {
-                System.arraycopy(records, index * STRIDE, records, keptCount++ * STRIDE, STRIDE);
-            }
-        }
-        recordCount = keptCount;
     }
 
     private void insertRecord(int index, long start, long end, Hash spendId, long timeSeconds) {

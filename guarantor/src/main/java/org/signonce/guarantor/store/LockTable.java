@@ -6,7 +6,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -169,10 +171,12 @@ public final class LockTable {
     }
 
     /**
-     * Removes the locks of {@code range} whose fallback time is before {@code floorMillis} and coalesces old records, from
-     * the start of the range until about {@code maxLockCount} locks are visited. Returns the remaining keys, or null.
+     * Removes the locks of {@code range} whose fallback time is before {@code floorMillis}, and passes those with old
+     * records to {@code onCoalescible}, from the start of the range until about {@code maxLockCount} locks are visited.
+     * Returns the remaining keys, or null.
      */
-    public @Nullable KeyRange sweep(KeyRange range, long floorMillis, long nowSeconds, int maxLockCount) {
+    public @Nullable KeyRange sweep(
+            KeyRange range, long floorMillis, long nowSeconds, int maxLockCount, Consumer<LockKey> onCoalescible) {
         List<LockSegment> segments = new ArrayList<>();
         KeyRange remainingKeys = null;
         int lockCount = 0;
@@ -185,10 +189,26 @@ public final class LockTable {
             lockCount += segment.getSlots().getSize();
         }
         for (LockSegment segment : segments) {
-            segment.compactStates(nowSeconds);
             removeLocks(segment, range, floorMillis - 1);
+            segment.findCoalescibleLocks(nowSeconds, onCoalescible);
         }
         return remainingKeys;
+    }
+
+    /** Returns the locks with thousands of records that were spent since the last call. */
+    public List<LockKey> drainBusyLocks() {
+        List<LockKey> locks = List.copyOf(context.busyLocks);
+        context.busyLocks.clear();
+        return locks;
+    }
+
+    /** Applies {@link LockState#coalesceOldRecords} to a lock, if present. Returns how many old records remain. */
+    public int coalesceLock(LockKey key, IntervalSet spentRanges, long nowSeconds, boolean isForced) {
+        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        int slot = segment == null ? SlotArray.ABSENT : segment.getSlots().findSlot(key);
+        return segment == null || slot == SlotArray.ABSENT
+                ? 0
+                : segment.coalesceLock(slot, spentRanges, nowSeconds, isForced);
     }
 
     private void removeLocks(LockSegment segment, KeyRange range, long maxFallbackTimeMillis) {

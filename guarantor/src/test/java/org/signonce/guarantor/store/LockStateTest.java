@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
 class LockStateTest {
+    private static final IntervalSet ALL_COINS = IntervalSet.ofBounds(0, Long.MAX_VALUE);
+
     private final Random random = new Random(1);
     private final LockState state = new LockState();
 
@@ -25,15 +28,33 @@ class LockStateTest {
             state.addRecord(99 - index, 100 - index, spendIds.getLast(), 1_000 + index / 2);
         }
 
-        state.compact(1_060);
+        state.coalesceOldRecords(ALL_COINS, 1_060, false);
         assertThat(state.getRecordCount()).isEqualTo(100);
-        state.compact(1_200);
+        state.coalesceOldRecords(ALL_COINS, 1_200, false);
 
         for (int index = 0; index < 100; index++) {
             assertThat(state.conflictsWith(99 - index, 100 - index, spendIds.get(index)))
                     .isEqualTo(index < 84);
         }
         assertThat(state.getIntervalCount()).isOne();
+    }
+
+    /** This operator voted for the even coins, and the spends of the coins 10 and 21 have not settled. */
+    @Test
+    void keepsTheRecordsAndGapsOfUnsettledSpends() {
+        for (long coin = 0; coin < 10_000; coin += 2) {
+            state.addRecord(coin, coin + 1, new Hash(coin, 0, 0, 0), coin);
+        }
+
+        state.coalesceOldRecords(IntervalSet.ofBounds(0, 10, 11, 21, 22, 10_000), 20_000, false);
+        state.enforceLimits();
+
+        assertThat(LongStream.range(0, 9_900)
+                        .filter(coin -> !state.conflictsWith(coin, coin + 1, new Hash(coin, 0, 0, 0))))
+                .containsExactly(9L, 10L, 11L, 21L);
+        assertThat(state.conflictsWith(10, 11, Hash.ZERO)).isTrue();
+        assertThat(state.getRecordCount()).isEqualTo(LockState.MIN_EXACT_RECORDS + 1);
+        assertThat(state.getIntervalCount()).isEqualTo(3);
     }
 
     @Test
@@ -43,7 +64,8 @@ class LockStateTest {
             state.addRecord(2 * index + 1, 2 * index + 2, Hash.createRandom(random), index);
         }
 
-        state.compact(1_000);
+        state.coalesceOldRecords(IntervalSet.EMPTY, 10_000, true);
+        state.enforceLimits();
 
         assertThat(LongStream.range(0, spendCount).filter(gap -> state.conflictsWith(2 * gap, 2 * gap + 1, Hash.ZERO)))
                 .containsExactly(1L);
@@ -51,15 +73,18 @@ class LockStateTest {
 
     @Test
     void boundsTheRecordsOfALockThatIsSpentThousandsOfTimesInASecond() {
-        for (long offset = 0; offset < 20_000; offset++) {
+        for (long offset = 0; offset < 50_000; offset++) {
             state.addRecord(offset, offset + 1, new Hash(offset, 0, 0, 0), 5);
-            state.compact(5);
+            state.enforceLimits();
         }
 
-        assertThat(state.getRecordCount()).isBetween(3_000, LockState.MAX_EXACT_RECORDS);
-        assertThat(state.conflictsWith(19_000, 19_001, new Hash(19_000, 0, 0, 0)))
+        assertThat(state.getRecordCount()).isBetween(24_000, LockState.MAX_EXACT_RECORDS);
+        assertThat(state.conflictsWith(26_000, 26_001, new Hash(26_000, 0, 0, 0)))
                 .isFalse();
-        assertThat(state.getCoveredAmount()).isEqualTo(20_000);
+        assertThat(state.getCoveredAmount()).isEqualTo(50_000);
+
+        state.coalesceOldRecords(ALL_COINS, 5, false);
+        assertThat(state.getRecordCount()).isEqualTo(LockState.MAX_RECENT_RECORDS);
     }
 
     @Test
@@ -88,10 +113,10 @@ class LockStateTest {
                 history.add(added);
                 LockState replica = replicas[random.nextInt(2)];
                 replica.addRecord(added.start(), added.end(), added.spendId(), second);
-                replica.compact(second);
+                replica.coalesceOldRecords(drawSpentRanges(), second, random.nextInt(20) == 0);
             }
             replicas[0].addAll(replicas[1]);
-            replicas[0].compact(random.nextInt(300));
+            replicas[0].coalesceOldRecords(drawSpentRanges(), random.nextInt(300), false);
             ByteWriter writer = new ByteWriter();
             replicas[0].write(writer);
             state.read(new ByteReader(new NetworkId(Hash.ZERO), writer.toByteArray()));
@@ -110,5 +135,14 @@ class LockStateTest {
                             .filter(coin -> state.conflictsWith(coin, coin + 1, Hash.ZERO))
                             .count());
         }
+    }
+
+    /** The ranges are unrelated to the records, as those of a lying ledger would be. */
+    private IntervalSet drawSpentRanges() {
+        return IntervalSet.ofBounds(random.longs(0, 2_000)
+                .distinct()
+                .limit(2L * random.nextInt(20))
+                .sorted()
+                .toArray());
     }
 }

@@ -2,6 +2,7 @@ package org.signonce.guarantor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -48,12 +50,14 @@ class LockTableTest {
         addRandomSpends(20_000);
 
         for (KeyRange remaining = range; remaining != null; ) {
-            remaining = source.sweep(remaining, 50, 1_000, 100);
+            remaining = source.sweep(remaining, 50, 1_000, 100, _ -> {});
         }
 
         nextOffsets.keySet().removeIf(key -> range.contains(key.partitionKey()) && getFallbackTimeMillis(key) < 50);
         assertOffsets(source, _ -> true);
-        source.sweep(KeyRange.ALL, 0, 1_000, Integer.MAX_VALUE);
+        List<LockKey> coalescible = new ArrayList<>();
+        source.sweep(KeyRange.ALL, 0, 1_000, Integer.MAX_VALUE, coalescible::add);
+        coalescible.forEach(key -> source.coalesceLock(key, IntervalSet.ofBounds(0, Long.MAX_VALUE), 1_000, false));
         assertThat(source.findLock(keys.getFirst()).getRecordCount()).isEqualTo(LockState.MIN_EXACT_RECORDS);
         addRandomSpends(20_000);
         assertOffsets(source, _ -> true);
@@ -87,7 +91,7 @@ class LockTableTest {
 
                 source.addSpend(new SpendRecord(spendId, List.of(range)), 0);
                 expected.addRecord(range.start(), range.end(), spendId, 0);
-                expected.compact(0);
+                expected.enforceLimits();
             }
             copyPass(KeyRange.ALL, 0, () -> {});
             assertThat(target.findLock(key).getCoveredAmount()).isEqualTo(expected.getCoveredAmount());

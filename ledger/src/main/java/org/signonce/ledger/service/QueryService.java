@@ -17,12 +17,14 @@ import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionView;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
+import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
@@ -97,6 +99,7 @@ public final class QueryService {
         serve(LedgerMethods.GET_LOCK_IDS, this::getLockIds);
         serve(LedgerMethods.GET_OWNER_LOCKS, this::getOwnerLocks);
         serve(LedgerMethods.GET_SPEND_STATUSES, this::getSpendStatuses);
+        serve(LedgerMethods.GET_SPENT_RANGES, this::getSpentRanges);
         serve(
                 LedgerMethods.GET_REGISTRY,
                 _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
@@ -188,6 +191,12 @@ public final class QueryService {
         return answerIfLocal(
                 spends.stream().mapToInt(getRouting()::getSpendPartition),
                 () -> spends.stream().map(partition.getView()::getSpendStatus).toList());
+    }
+
+    private CallResult<List<IntervalSet>> getSpentRanges(List<LockReference> locks) {
+        return answerIfLocal(
+                locks.stream().mapToInt(getRouting()::getLockPartition),
+                () -> locks.stream().map(partition.getView()::getSpentRanges).toList());
     }
 
     private CallResult<SealedBatch> getBatch(long height) {

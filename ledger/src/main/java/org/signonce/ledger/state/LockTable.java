@@ -10,6 +10,7 @@ import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -108,6 +109,16 @@ final class LockTable {
 
     int findRow(Hash lockId) {
         return rowsById.find(lockId.word0(), row -> getId(row).equals(lockId));
+    }
+
+    /** Returns null unless {@code lock} is live. */
+    @Nullable
+    SpentCoins findSpentCoins(LockReference lock) {
+        int row = rowsById.find(lock.idWord0(), candidate -> {
+            Hash lockId = getId(candidate);
+            return lockId.word0() == lock.idWord0() && lockId.word1() == lock.idWord1();
+        });
+        return row == RowIndex.NO_ROW ? null : getSpentCoins(row);
     }
 
     /** Returns the first of an owner's live locks; {@link #getNextRow} returns the others. */

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.RowIndex;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
@@ -74,6 +76,14 @@ public final class PartitionView {
     public @Nullable LockStatus findLock(Hash lockId) {
         LockEntry lock = data.locks().find(lockId);
         return lock != null && isSealed(lock) ? data.archive().describeLock(lock) : null;
+    }
+
+    public IntervalSet getSpentRanges(LockReference lock) {
+        SpentCoins coins = data.locks().findSpentCoins(lock);
+        if (coins == null) {
+            return IntervalSet.ofBounds(0, Long.MAX_VALUE);
+        }
+        return coins.ranges().getTotalLength() == coins.amount() ? coins.ranges() : IntervalSet.EMPTY;
     }
 
     public OwnerLocksPage getOwnerLocks(OwnerLocksRequest request) {

@@ -1,6 +1,7 @@
 package org.signonce.simulator.guarantor;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,12 +19,14 @@ import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.guarantor.reconfiguration.Reconfigurer;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
@@ -174,11 +177,15 @@ public final class SimulatedOperator {
 
     private Endpoint startLedgerClock() {
         SimulatedMachine machine = simulation.addMachine(new Endpoint("ledger", "ledger", PORT));
-        machine.boot()
-                .getNetwork()
-                .register(
-                        LedgerMethods.GET_TIME,
-                        (_, nonce, responder) -> responder.respond(payments.signTime(nonce, getLedgerHeight())));
+        Network network = machine.boot().getNetwork();
+        network.register(
+                LedgerMethods.GET_TIME,
+                (_, nonce, responder) -> responder.respond(payments.signTime(nonce, getLedgerHeight())));
+        // This false answer makes the nodes forget as much as they can, which must never lead to a second signature.
+        network.register(
+                LedgerMethods.GET_SPENT_RANGES,
+                (_, locks, responder) ->
+                        responder.respond(Collections.nCopies(locks.size(), IntervalSet.ofBounds(0, Long.MAX_VALUE))));
         return machine.getEndpoint();
     }
 }

@@ -140,15 +140,15 @@ class SignerIncidentsTest extends OperatorFixture {
     void refusesASpendWhoseRecordWasCoalesced() {
         assertVoted(payment);
         simulation.runFor(Duration.ofSeconds(1));
-        assertVoted(IntStream.range(0, 16)
-                .mapToObj(index -> payments.createPayment(lock, 200L + index, 1))
+        assertVoted(IntStream.range(0, 24)
+                .mapToObj(index -> payments.createPayment(lock, 100L + index, 1))
                 .toList());
         assertVoted(payment);
 
         simulation.runFor(Duration.ofSeconds(63));
 
         assertRefused(RefusalCode.CONFLICT, List.of(payment, conflictingPayment));
-        assertVoted(payments.createPayment(lock, 100, 100));
+        assertVoted(payments.createPayment(lock, 124, 100));
     }
 
     @Test

@@ -190,7 +190,7 @@ class WalletPaymentTest {
         assertThat(shop.getMerchantBalance()).isEqualTo(acceptedAmount);
     }
 
-    /** The terminal's log has no lock proofs, so this passes only if it fetches them for the gateway. */
+    /** The terminal's log has no lock proofs, so this passes only if the gateway fetches them. */
     @Test
     void tapThatNoGatewaySawBeforeTheTerminalCrashedReturnsWithoutTheWallet() {
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -23,6 +24,8 @@ public final class LedgerMethods {
 
     /** The most spends, locks or pieces of evidence in one query or its answer. */
     public static final int MAX_QUERY_ITEMS = 64;
+
+    public static final int MAX_LOCK_REFERENCES = 256;
 
     /** The longest time for which the ledger holds a long poll. */
     public static final Duration MAX_POLL_DURATION = Duration.ofSeconds(5);
@@ -102,6 +105,16 @@ public final class LedgerMethods {
     /** Every partition holds a part of an account's movements. */
     public static final Method<MovementQuery, MovementPage> GET_MOVEMENTS =
             define(323, "get_movements", Codec.of(MovementQuery::readFrom), Codec.of(MovementPage::readFrom));
+
+    /**
+     * Returns, for each lock, coins that no certificate can spend any more: all coins of a lock that is not live, and
+     * otherwise exactly the spent ones, or none while the ledger knows them only approximately.
+     */
+    public static final Method<List<LockReference>, List<IntervalSet>> GET_SPENT_RANGES = define(
+            324,
+            "get_spent_ranges",
+            Codec.of(LockReference::readFrom).toListCodec("lock count", MAX_LOCK_REFERENCES),
+            Codec.of(IntervalSet::readFrom).toListCodec("lock count", MAX_LOCK_REFERENCES));
 
     private LedgerMethods() {}
 

@@ -1,0 +1,91 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.client.terminal.Tap;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.simulated.Message;
+
+/** The money of a failed tap returns although its reversal is delayed and the wallet goes on paying meanwhile. */
+class FailedTapTest {
+    /** Longer than a guarantor keeps the ID of a settled spend. */
+    private static final int DELAY_BATCHES = 65;
+
+    private final Shop shop = new Shop(1);
+    private final Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(100_000);
+
+    @Test
+    void guarantorsVoteAgainForAnOldUnsettledSpend() {
+        Cancellable reversalLoss = dropMessages(message -> message.hasMethod(GatewayMethods.REVERSE_PAYMENTS));
+        failTap(message -> !message.isRequest() && message.hasMethod(GuarantorMethods.VOTE));
+        payRepeatedly(30);
+
+        shop.runBatches(DELAY_BATCHES);
+        reversalLoss.cancel();
+        shop.runBatches(6);
+
+        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(100);
+    }
+
+    @Test
+    void guarantorsKeepTheGapsOfUnsettledSpendsOpen() {
+        Cancellable reversalLoss = dropMessages(message -> message.hasMethod(GatewayMethods.REVERSE_PAYMENTS));
+        for (int count = 0; count < 40; count++) {
+            failTap(message -> message.isRequest() && message.hasMethod(GuarantorMethods.VOTE));
+            payRepeatedly(3);
+        }
+        payRepeatedly(16);
+
+        shop.runBatches(DELAY_BATCHES);
+        reversalLoss.cancel();
+        shop.runBatches(6);
+
+        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(40 * 100);
+    }
+
+    @Test
+    void guarantorsForgetAnOldSettledSpend() {
+        Payment settled = device.payAccepted(10);
+        payRepeatedly(30);
+
+        shop.runBatches(DELAY_BATCHES);
+
+        GatewayClient client =
+                new GatewayClient(shop.simulation.addClientMachine("client").boot());
+        PaymentOutcome outcome = shop.simulation.await(callback -> client.submitPayments(
+                shop.testbed.directory.gatewayGroups().getFirst().members().getFirst(),
+                List.of(PaymentRequest.ofTerminal(shop.credential, settled, 10, 300)),
+                (_, result) -> callback.accept(result)));
+        assertThat(outcome.refusal()).isEqualTo(RefusalCode.CONFLICT);
+    }
+
+    private void failTap(Predicate<Message> isLost) {
+        Cancellable loss = dropMessages(isLost);
+        Tap tap = shop.beginTap(100);
+        assertThat(shop.submit(tap, shop.await(device.wallet.pay(tap.getInvoice())))
+                        .isAccepted())
+                .isFalse();
+        loss.cancel();
+        shop.runBatches(1);
+    }
+
+    private void payRepeatedly(int count) {
+        for (int index = 0; index < count; index++) {
+            device.payAccepted(10);
+        }
+    }
+
+    private Cancellable dropMessages(Predicate<Message> condition) {
+        return shop.simulation.getNetwork().dropMessages(condition);
+    }
+}
