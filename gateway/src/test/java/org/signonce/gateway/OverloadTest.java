@@ -13,16 +13,22 @@ import org.junit.jupiter.api.Test;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.Signature;
 
 /** Open-loop load in virtual time, against guarantors that can vote for 200 payments per second each. The
  * lower bound of the limit is scaled down with that capacity. */
 class OverloadTest {
     private static final int CAPACITY_PER_SECOND = 200;
+    private static final PaymentOutcome OVERLOADED = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
     private static final int TICKS_PER_SECOND = 250;
 
     private final GatewayFixture fixture = new GatewayFixture(
@@ -155,6 +161,52 @@ class OverloadTest {
         runLoad(2, source);
 
         assertThat(source.acceptedCount).isEqualTo(source.attemptedCount);
+    }
+
+    @Test
+    void forgingTerminalIsLimitedWhileOtherTerminalsOfItsMerchantAreNot() {
+        fixture.guarantors.forEach(guarantor -> guarantor.serviceTime = Duration.ZERO);
+        Payer payer = payers.getFirst();
+        Signature signature = payer.key.sign(Hash.ZERO);
+        List<PaymentRequest> forgeries = Stream.generate(payer::signPayment)
+                .map(payment -> new Payment(new SignedSpend(payment.spend(), signature), payment.locks()))
+                .map(fixture::createRequest)
+                .limit(100)
+                .toList();
+        GatewayCredential otherCredential = fixture.tokens.issueMerchantCredential(fixture.merchant.getPublicKey());
+        List<PaymentRequest> honest = Stream.generate(payer::signPayment)
+                .map(payment -> PaymentRequest.ofTerminal(otherCredential, payment, GatewayFixture.PRICE, 300))
+                .limit(100)
+                .toList();
+
+        assertThat(submitAll(forgeries)).containsOnly(PaymentOutcome.ofRefusal(RefusalCode.INVALID_SIGNATURE));
+        assertThat(submitAll(forgeries)).filteredOn(OVERLOADED::equals).hasSizeGreaterThan(64);
+        assertThat(submitAll(honest)).containsOnly(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void timeoutBelowTheCurrentLatencyIsRefusedWithoutAskingForVotes() {
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(100));
+        List<PaymentOutcome> outcomes = new ArrayList<>();
+        PaymentRequest request =
+                fixture.createRequest(fixture.createPayer().signPayment()).withTimeoutMillis(50);
+        fixture.simulation.schedule(
+                Duration.ofMillis(500),
+                () -> fixture.client.submitPayments(
+                        fixture.getGateway(0), List.of(request), (_, outcome) -> outcomes.add(outcome)));
+        Source source = new Source(fixture.terminal, true, 100);
+        runLoad(1, source);
+
+        assertThat(outcomes).containsExactly(OVERLOADED);
+        assertThat(fixture.guarantors.getFirst().requestedCount).isEqualTo(source.attemptedCount);
+    }
+
+    private List<PaymentOutcome> submitAll(List<PaymentRequest> requests) {
+        List<PaymentOutcome> outcomes = new ArrayList<>();
+        fixture.client.submitPayments(fixture.getGateway(0), requests, (_, outcome) -> outcomes.add(outcome));
+        fixture.simulation.runUntil(() -> outcomes.size() == requests.size(), GatewayFixture.LONG_TIMEOUT);
+        return outcomes;
     }
 
     /** Afterwards, the counts of each source cover this period only. */

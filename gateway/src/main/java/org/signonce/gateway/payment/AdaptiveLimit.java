@@ -40,6 +40,7 @@ final class AdaptiveLimit {
     private final GatewayConfig config;
     private Window window;
     private long deadlineMillis;
+    private long minLatencyMillis;
     private boolean wasWindowSlow;
     private long refusingUntilMillis = Long.MIN_VALUE;
     private double meanPerMilli;
@@ -49,6 +50,7 @@ final class AdaptiveLimit {
     private static final class Window {
         final long startMillis;
         long deadlineMillis = Long.MAX_VALUE;
+        long minLatencyMillis = Long.MAX_VALUE;
         int completionCount;
         int sampleCount;
         int slowCount;
@@ -83,23 +85,34 @@ final class AdaptiveLimit {
         refusingUntilMillis = nowMillis + REFUSAL_MEMORY_MILLIS;
     }
 
-    /** Notes that a payment got its certificate, in time or not. */
-    void recordCompletion() {
+    /** Returns whether a payment has lost most of its time already, and has less than recent payments took. */
+    boolean isTimeoutTooShort(long nowMillis, long timeoutMillis) {
+        return timeoutMillis < Math.min(minLatencyMillis, SLOW_SHARE * config.deadlineMillis())
+                && nowMillis - window.startMillis < 2 * WINDOW_MILLIS;
+    }
+
+    /** Records a payment that got its certificate, in time or not. */
+    void recordCompletion(long nowMillis, long latencyMillis, long timeoutMillis) {
+        recordLatency(nowMillis, latencyMillis, timeoutMillis);
         window.completionCount++;
     }
 
-    /** Records the latency of a payment that was accepted or, if {@code isTimedOut}, reached {@code timeoutMillis}. */
-    void recordLatency(long nowMillis, long latencyMillis, long timeoutMillis, boolean isTimedOut) {
+    /** Records a payment that is unfinished after {@code timeoutMillis}. */
+    void recordTimeout(long nowMillis, long timeoutMillis) {
         // A client's short timeout must not pass for a fast payment.
-        if (isTimedOut && latencyMillis <= SLOW_SHARE * deadlineMillis) {
-            return;
+        if (timeoutMillis > SLOW_SHARE * deadlineMillis) {
+            recordLatency(nowMillis, timeoutMillis, timeoutMillis);
         }
+    }
+
+    private void recordLatency(long nowMillis, long latencyMillis, long timeoutMillis) {
         if (nowMillis - window.startMillis >= WINDOW_MILLIS) {
             closeWindow(nowMillis);
         }
         window.deadlineMillis = Math.min(
                 window.deadlineMillis, Math.max(config.deadlineMillis(), (long) (TIMEOUT_SHARE * timeoutMillis)));
         deadlineMillis = window.deadlineMillis;
+        window.minLatencyMillis = Math.min(window.minLatencyMillis, latencyMillis);
         window.sampleCount++;
         window.slowCount += latencyMillis > SLOW_SHARE * deadlineMillis ? 1 : 0;
         window.lateCount += latencyMillis > LATE_SHARE * deadlineMillis ? 1 : 0;
@@ -109,6 +122,7 @@ final class AdaptiveLimit {
         double perMilli = (double) window.completionCount / (nowMillis - window.startMillis);
         meanPerMilli += THROUGHPUT_GAIN * (perMilli - meanPerMilli);
         peakPerMilli = Math.max(meanPerMilli, peakPerMilli * PEAK_DECAY);
+        minLatencyMillis = window.sampleCount == 0 ? 0 : window.minLatencyMillis;
         wasWindowSlow = 2 * window.slowCount > window.sampleCount;
         if (nowMillis < refusingUntilMillis) {
             boolean isLate = window.lateCount > MAX_LATE_RATIO * window.sampleCount;

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.signonce.gateway.GatewayConfig;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Metrics;
@@ -17,10 +18,13 @@ import org.signonce.runtime.metrics.Metrics;
 public final class AdmissionControl {
     private static final String ANONYMOUS_CLIENT = "anonymous";
     private static final long CONGESTION_MEMORY_MILLIS = 300;
+    private static final int MAX_SUSPECT_PAYMENTS = 32;
 
     private final Environment environment;
     private final GatewayConfig config;
     private final Map<Integer, CommitteeLoad> loadsByCommittee = new TreeMap<>();
+    private final SuspectClients suspects = new SuspectClients();
+    private final FairShareLimiter<Object> suspectLimiter = new FairShareLimiter<>();
     private int inFlightCount;
     private long congestedUntilMillis = Long.MIN_VALUE;
 
@@ -52,8 +56,24 @@ public final class AdmissionControl {
     }
 
     /** Reserves capacity until {@link #release}. The committee of the payment must be registered. */
-    boolean tryAdmit(PaymentRequest request, long connectionId, long nowMillis) {
+    boolean tryAdmit(PaymentAttempt attempt) {
+        attempt.isSuspect = suspects.contains(attempt);
+        if (attempt.isSuspect && !suspectLimiter.tryAcquire(getClient(attempt.request), MAX_SUSPECT_PAYMENTS)) {
+            return false;
+        }
+        if (tryAcquireSlot(attempt.request, attempt.connectionId, attempt.startMillis)) {
+            inFlightCount++;
+            return true;
+        }
+        releaseSuspect(attempt);
+        return false;
+    }
+
+    private boolean tryAcquireSlot(PaymentRequest request, long connectionId, long nowMillis) {
         CommitteeLoad load = getLoad(request);
+        if (load.limit.isTimeoutTooShort(nowMillis, request.timeoutMillis())) {
+            return false;
+        }
         int unusedCount = config.maxPaymentsInFlight() - inFlightCount;
         int limit = Math.min(load.limit.getLimit(nowMillis), load.clients.getTotalCount() + unusedCount);
         boolean isAnonymous = request.credential() == null;
@@ -61,7 +81,6 @@ public final class AdmissionControl {
             return false;
         }
         if (load.clients.tryAcquire(getClient(request), limit)) {
-            inFlightCount++;
             return true;
         }
         if (isAnonymous) {
@@ -73,23 +92,38 @@ public final class AdmissionControl {
     }
 
     /** Frees the capacity of a payment on which no work remains, which may be after its deadline. */
-    void release(PaymentRequest request, long connectionId, boolean isCertified) {
+    void release(PaymentAttempt attempt, PaymentOutcome outcome, long nowMillis) {
+        PaymentRequest request = attempt.request;
         CommitteeLoad load = getLoad(request);
-        if (isCertified) {
-            load.limit.recordCompletion();
+        if (attempt.getCertificate() != null) {
+            load.limit.recordCompletion(nowMillis, nowMillis - attempt.startMillis, request.timeoutMillis());
+            updateCongestion(load, nowMillis);
         }
         load.clients.release(getClient(request));
         if (request.credential() == null) {
-            load.anonymousConnections.release(connectionId);
+            load.anonymousConnections.release(attempt.connectionId);
         }
+        releaseSuspect(attempt);
+        suspects.recordOutcome(attempt, outcome);
         inFlightCount--;
     }
 
-    void recordLatency(PaymentRequest request, long nowMillis, long latencyMillis, boolean isTimedOut) {
-        CommitteeLoad load = getLoad(request);
-        load.limit.recordLatency(nowMillis, latencyMillis, request.timeoutMillis(), isTimedOut);
+    /** Notes that a payment reached its deadline, while the work on it may continue. */
+    void recordTimeout(PaymentAttempt attempt, long nowMillis) {
+        CommitteeLoad load = getLoad(attempt.request);
+        load.limit.recordTimeout(nowMillis, attempt.request.timeoutMillis());
+        updateCongestion(load, nowMillis);
+    }
+
+    private void updateCongestion(CommitteeLoad load, long nowMillis) {
         if (load.limit.isCongested()) {
             congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
+        }
+    }
+
+    private void releaseSuspect(PaymentAttempt attempt) {
+        if (attempt.isSuspect) {
+            suspectLimiter.release(getClient(attempt.request));
         }
     }
 

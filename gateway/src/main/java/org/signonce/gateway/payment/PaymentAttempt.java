@@ -19,6 +19,9 @@ final class PaymentAttempt extends CertificateRequest {
     /** Whether the certificate has entered the outbox, after which the spend may be settled whatever the outcome. */
     boolean isStored;
 
+    /** Whether the client was one of the {@link SuspectClients} at admission. */
+    boolean isSuspect;
+
     private final List<PaymentListener> listeners = new ArrayList<>(1);
     private @Nullable PaymentOutcome outcome;
 

@@ -41,6 +41,7 @@ public final class PaymentService {
     private final PaymentMetrics metrics;
     private final AttemptTable attempts = new AttemptTable();
     private final Map<Integer, PaymentBatcher> batchersByCommittee = new HashMap<>();
+    private final Map<Integer, PaymentBatcher> suspectBatchersByCommittee = new HashMap<>();
     private boolean isStopping;
 
     public PaymentService(
@@ -122,16 +123,16 @@ public final class PaymentService {
         if (refusal != null) {
             return refusal;
         }
-        if (!admission.tryAdmit(request, connectionId, nowMillis)) {
-            return RefusalCode.OVERLOADED;
-        }
         int extraVotes =
                 Math.max(request.extraVotes(), spend.amount() >= config.extraVoteAmount() ? config.extraVotes() : 0);
         long deadlineMillis = nowMillis + Math.min(request.timeoutMillis(), MAX_TIMEOUT_MILLIS);
         PaymentAttempt attempt = new PaymentAttempt(request, extraVotes, connectionId, nowMillis, deadlineMillis);
+        if (!admission.tryAdmit(attempt)) {
+            return RefusalCode.OVERLOADED;
+        }
         attempt.tryAddListener(listener);
         attempts.add(attempt);
-        batchersByCommittee
+        (attempt.isSuspect ? suspectBatchersByCommittee : batchersByCommittee)
                 .computeIfAbsent(spend.committeeId(), _ -> new PaymentBatcher(environment, config, this::startBatch))
                 .add(attempt);
         return null;
@@ -208,7 +209,7 @@ public final class PaymentService {
         if (attempt.getOutcome() == null) {
             deliverOutcome(attempt, outcome, nowMillis);
         }
-        admission.release(attempt.request, attempt.connectionId, attempt.getCertificate() != null);
+        admission.release(attempt, outcome, nowMillis);
     }
 
     private void deliverOutcome(PaymentAttempt attempt, PaymentOutcome outcome, long nowMillis) {
@@ -216,9 +217,6 @@ public final class PaymentService {
         metrics.countOutcome(outcome);
         if (outcome.isAccepted()) {
             metrics.recordAcceptLatency(latencyMillis);
-        }
-        if (outcome.refusal() == null) {
-            admission.recordLatency(attempt.request, nowMillis, latencyMillis, !outcome.isAccepted());
         }
         // A request that follows a timeout is a retry and gets a new attempt.
         if (attempt.finish(outcome) || nowMillis >= attempt.deadlineMillis) {
@@ -262,6 +260,7 @@ public final class PaymentService {
             long nextDeadlineMillis = Long.MAX_VALUE;
             for (PaymentAttempt attempt : batch) {
                 if (attempt.getOutcome() == null && attempt.deadlineMillis <= nowMillis) {
+                    admission.recordTimeout(attempt, nowMillis);
                     deliverOutcome(attempt, attempt.getTimeoutOutcome(), nowMillis);
                 } else if (attempt.getOutcome() == null) {
                     nextDeadlineMillis = Math.min(nextDeadlineMillis, attempt.deadlineMillis);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
@@ -11,7 +12,8 @@ import org.signonce.runtime.rpc.Responder;
 
 /**
  * The response to one batch of payments. It is sent when all are decided, or a short time after the first is, so a slow
- * payment delays the others for that time at most.
+ * payment delays the others for that time at most. A refusal for overload does not start that time: the client
+ * would have to send every admitted payment again.
  */
 final class PaymentBatchReply {
     private final Environment environment;
@@ -39,7 +41,7 @@ final class PaymentBatchReply {
         outcomes[index] = outcome;
         if (--undecidedCount == 0) {
             send();
-        } else if (timer == null) {
+        } else if (timer == null && outcome.refusal() != RefusalCode.OVERLOADED) {
             timer = environment.schedule(linger, this::send);
         }
         return true;

@@ -1,0 +1,45 @@
+package org.signonce.gateway.payment;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+
+/**
+ * The clients of whose recent payments more than a fifth were forged. One invalid signature makes the verification of
+ * its whole batch several times as expensive, so their payments get separate batches and a small limit. A client is a
+ * credential, or the connection of a caller without one.
+ */
+final class SuspectClients {
+    private static final int MAX_CLIENTS = 1 << 14;
+    private static final int FORGERY_SCORE = 4;
+    private static final int MIN_SUSPECT_SCORE = 16 * FORGERY_SCORE;
+
+    /** Bounds the number of accepted payments after which a client is no longer suspect. */
+    private static final int MAX_SCORE = 2 * MIN_SUSPECT_SCORE;
+
+    private final SequencedMap<Object, Integer> scoresByClient = new LinkedHashMap<>();
+
+    boolean contains(PaymentAttempt attempt) {
+        return !scoresByClient.isEmpty() && scoresByClient.getOrDefault(getClient(attempt), 0) >= MIN_SUSPECT_SCORE;
+    }
+
+    void recordOutcome(PaymentAttempt attempt, PaymentOutcome outcome) {
+        RefusalCode refusal = outcome.refusal();
+        if (refusal == RefusalCode.INVALID_SIGNATURE || refusal == RefusalCode.INVALID_LOCK_PROOF) {
+            Object client = getClient(attempt);
+            scoresByClient.putLast(client, Math.min(MAX_SCORE, scoresByClient.getOrDefault(client, 0) + FORGERY_SCORE));
+            if (scoresByClient.size() > MAX_CLIENTS) {
+                scoresByClient.pollFirstEntry();
+            }
+        } else if (outcome.isAccepted() && !scoresByClient.isEmpty()) {
+            scoresByClient.computeIfPresent(getClient(attempt), (_, score) -> score == 1 ? null : score - 1);
+        }
+    }
+
+    private static Object getClient(PaymentAttempt attempt) {
+        GatewayCredential credential = attempt.request.credential();
+        return credential == null ? attempt.connectionId : credential;
+    }
+}
