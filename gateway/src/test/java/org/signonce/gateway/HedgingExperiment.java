@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -18,10 +19,11 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 /**
  * Compares asking all operators with asking a quorum and hedging, in virtual time, for journal/ask-all-or-hedge.md. Each
  * operator answers in 2 ms plus an exponential 3 ms, and stalls for 100 ms in 1% of its answers. A fault begins after
- * the first tenth of the payments.
+ * the first tenth of the payments. In the case with three sites the operators are 0 to 30 ms away, and each instead
+ * pauses for 80 ms about every 5 s.
  */
 public final class HedgingExperiment {
-    private static final int PAYMENT_COUNT = 3_000;
+    private static final int PAYMENT_COUNT = 10_000;
     private static final Duration PAYMENT_INTERVAL = Duration.ofMillis(5);
 
     private HedgingExperiment() {}
@@ -33,10 +35,30 @@ public final class HedgingExperiment {
         for (Behaviour behaviour : EnumSet.complementOf(EnumSet.of(Behaviour.HONEST))) {
             faults.put("two " + behaviour, busiest -> busiest.subList(0, 2).forEach(g -> g.behaviour = behaviour));
         }
+        faults.put("one stalls in 4%", busiest -> {
+            RandomGenerator random = new SplittableRandom(1);
+            busiest.getFirst().randomDelay = () -> Duration.ofMillis(random.nextInt(25) == 0 ? 400 : 3);
+        });
+        faults.put("three sites", HedgingExperiment::spreadOverSites);
         faults.forEach((name, fault) -> {
             System.out.printf("%-22s all:   %s%n", name, runScenario(true, fault));
             System.out.printf("%-22s hedge: %s%n", name, runScenario(false, fault));
         });
+    }
+
+    private static void spreadOverSites(List<ScriptedGuarantor> guarantors) {
+        RandomGenerator random = new SplittableRandom(1);
+        int[] roundTripsMillis = {30, 0, 10, 0, 10};
+        for (int index = 0; index < guarantors.size(); index++) {
+            ScriptedGuarantor guarantor = guarantors.get(index);
+            guarantor.delay = Duration.ofMillis(roundTripsMillis[index]);
+            guarantor.randomDelay = () -> {
+                if (random.nextInt(500) == 0) {
+                    guarantor.stall(Duration.ofMillis(80));
+                }
+                return Duration.ofNanos((long) (1e6 * (4 + 3 * random.nextExponential())));
+            };
+        }
     }
 
     private static String runScenario(boolean askAll, Consumer<List<ScriptedGuarantor>> fault) {

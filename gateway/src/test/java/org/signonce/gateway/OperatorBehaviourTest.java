@@ -5,6 +5,7 @@ import static org.signonce.gateway.GatewayFixture.PRICE;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,38 @@ class OperatorBehaviourTest {
         measureLatencies(fixture, payer, 50);
 
         assertThat(fixture.guarantors.getFirst().requestedCount).isEqualTo(50);
+    }
+
+    @Test
+    void operatorThatStallsNowAndThenDoesNotRaiseTheHedgeDelay() {
+        GatewayFixture fixture = new GatewayFixture(3);
+        Payer payer = fixture.createPayer();
+        ScriptedGuarantor staller = fixture.guarantors.getFirst();
+        staller.randomDelay = () -> Duration.ofMillis(staller.requestedCount % 25 == 0 ? 100 : 0);
+        fixture.guarantors.subList(3, 5).forEach(guarantor -> guarantor.delay = Duration.ofMillis(25));
+
+        long[] latenciesMillis = measureLatencies(fixture, payer, 800);
+
+        assertThat(staller.requestedCount).isGreaterThan(700);
+        assertThat(Arrays.stream(latenciesMillis).max().orElseThrow()).isLessThan(75);
+    }
+
+    @Test
+    void distantOperatorLeavesTheQuorumForANearerOne() {
+        GatewayFixture fixture = new GatewayFixture(3);
+        Payer payer = fixture.createPayer();
+        fixture.guarantors.subList(2, 5).forEach(guarantor -> guarantor.delay = Duration.ofMillis(35));
+        measureLatencies(fixture, payer, 100);
+        ScriptedGuarantor standby = fixture.guarantors.stream()
+                .min(Comparator.comparingInt(guarantor -> guarantor.requestedCount))
+                .orElseThrow();
+
+        standby.delay = Duration.ofMillis(18);
+        measureLatencies(fixture, payer, 300);
+        standby.requestedCount = 0;
+        measureLatencies(fixture, payer, 50);
+
+        assertThat(standby.requestedCount).isEqualTo(50);
     }
 
     @Test

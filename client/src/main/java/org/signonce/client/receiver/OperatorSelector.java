@@ -2,13 +2,14 @@ package org.signonce.client.receiver;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 
-/** Ranks operators by their recent latency and usefulness, and derives the hedge delay from it. */
+/** Ranks operators by their recent latency and usefulness, and derives the hedge delays from it. */
 final class OperatorSelector {
     /** What a round in which no answer of an operator was usable adds to its latency. */
     private static final double FAILURE_PENALTY_MILLIS = 200;
@@ -18,30 +19,53 @@ final class OperatorSelector {
     private static final int MAX_OUTSTANDING_PAYMENTS = 16_384;
 
     /**
-     * An operator outside the last quorum must be this much better to replace one in it. An idle operator always looks
-     * faster, and a change costs it the lock proofs and compiled code that the busy one has.
+     * The part of its latency above its minimum counts this many times for an operator outside the last quorum. An idle
+     * operator has no queue and so always looks faster, and a change costs it the lock proofs and compiled code that the
+     * busy one has. Its distance does not depend on its load.
      */
     private static final double NEWCOMER_FACTOR = 2;
 
     private static final double NEWCOMER_PENALTY_MILLIS = 5;
 
     private static final double LATENCY_GAIN = 0.125;
+
+    /** An operator outside the last quorum gives only one sample per probe interval. */
+    private static final double NEWCOMER_LATENCY_GAIN = 0.3;
+
+    private static final double MIN_LATENCY_DRIFT_MILLIS = 0.02;
     private static final double FAILURE_GAIN = 0.25;
     /**
-     * The hedge delay grows by the first factor after a later answer and shrinks by the second after an earlier one. It
+     * The late hedge delay grows by the first factor after a later answer and shrinks by the second after an earlier one. It
      * settles where 2% of the answers are later, and unlike a mean deviation it ignores how late they are.
      */
     private static final double HEDGE_DELAY_GROWTH = 1.16;
 
     private static final double HEDGE_DELAY_DECAY = 0.997;
 
+    /**
+     * The early hedge delay follows the median, which an operator's pauses do not raise. Where latency varies widely it
+     * would hedge many rounds, so it applies only within a budget.
+     */
+    private static final double MEDIAN_STEP = 1.02;
+
+    private static final double EARLY_HEDGE_FACTOR = 1.5;
+    private static final double EARLY_HEDGE_MARGIN_MILLIS = 5;
+    private static final double EARLY_HEDGES_PER_ROUND = 0.05;
+    private static final double MAX_EARLY_HEDGES = 30;
+
     private final Environment environment;
     private final ReceiverOptions options;
     private final Map<PublicKey, Statistics> statisticsByOperator = new HashMap<>();
+    private double earlyHedgeBudget = MAX_EARLY_HEDGES;
+
+    /** How long a round waits for its first quorum, with and without budget for an early hedge. */
+    record HedgeDelays(long earlyMillis, long lateMillis) {}
 
     /** The moving averages of one operator. */
     final class Statistics {
         private double latencyMillis;
+        private double minLatencyMillis = Double.MAX_VALUE;
+        private double medianLatencyMillis;
         private double hedgeDelayMillis = options.minHedgeDelayMillis();
         private double failureRatio;
         private long nextProbeMillis = Long.MIN_VALUE;
@@ -50,6 +74,10 @@ final class OperatorSelector {
 
         void recordAnswer(double sampleMillis) {
             recordLatency(sampleMillis);
+            minLatencyMillis = Math.min(sampleMillis, minLatencyMillis + MIN_LATENCY_DRIFT_MILLIS);
+            medianLatencyMillis = sampleMillis > medianLatencyMillis
+                    ? Math.max(minLatencyMillis, medianLatencyMillis * MEDIAN_STEP)
+                    : medianLatencyMillis / MEDIAN_STEP;
             hedgeDelayMillis = Math.clamp(
                     hedgeDelayMillis * (sampleMillis > hedgeDelayMillis ? HEDGE_DELAY_GROWTH : HEDGE_DELAY_DECAY),
                     options.minHedgeDelayMillis(),
@@ -59,7 +87,7 @@ final class OperatorSelector {
         void recordLatency(double sampleMillis) {
             // The cap lets an operator regain its rank soon after an outage.
             double errorMillis = Math.min(sampleMillis, FAILURE_PENALTY_MILLIS * 2) - latencyMillis;
-            latencyMillis += LATENCY_GAIN * errorMillis;
+            latencyMillis += (isInLastQuorum ? LATENCY_GAIN : NEWCOMER_LATENCY_GAIN) * errorMillis;
         }
 
         /** Records the share of a round's payments for which the operator failed, or refused a certified spend. */
@@ -77,7 +105,11 @@ final class OperatorSelector {
 
         private double getCostMillis() {
             double costMillis = latencyMillis + failureRatio * FAILURE_PENALTY_MILLIS;
-            return isInLastQuorum ? costMillis : costMillis * NEWCOMER_FACTOR + NEWCOMER_PENALTY_MILLIS;
+            if (isInLastQuorum) {
+                return costMillis;
+            }
+            double distanceMillis = Math.min(minLatencyMillis, latencyMillis);
+            return distanceMillis + (costMillis - distanceMillis) * NEWCOMER_FACTOR + NEWCOMER_PENALTY_MILLIS;
         }
     }
 
@@ -113,8 +145,24 @@ final class OperatorSelector {
         return isSelected;
     }
 
-    /** Returns how long to wait for {@code operator} before asking others. */
-    long getHedgeDelayMillis(PublicKey operator) {
-        return Math.round(getStatistics(operator).hedgeDelayMillis);
+    /** Returns the delays of a new round that asks {@code firstQuorum}. */
+    HedgeDelays beginRound(List<PublicKey> firstQuorum) {
+        earlyHedgeBudget = Math.min(MAX_EARLY_HEDGES, earlyHedgeBudget + EARLY_HEDGES_PER_ROUND);
+        double medianMillis = 0;
+        double lateMillis = options.minHedgeDelayMillis();
+        for (PublicKey operator : firstQuorum) {
+            Statistics statistics = getStatistics(operator);
+            medianMillis = Math.max(medianMillis, statistics.medianLatencyMillis);
+            lateMillis = Math.max(lateMillis, statistics.hedgeDelayMillis);
+        }
+        double earlyMillis = Math.clamp(
+                medianMillis * EARLY_HEDGE_FACTOR + EARLY_HEDGE_MARGIN_MILLIS, options.minHedgeDelayMillis(), lateMillis);
+        return new HedgeDelays(Math.round(earlyMillis), Math.round(lateMillis));
+    }
+
+    boolean tryAcquireEarlyHedge() {
+        boolean isAvailable = earlyHedgeBudget >= 1;
+        earlyHedgeBudget -= isAvailable ? 1 : 0;
+        return isAvailable;
     }
 }

@@ -75,19 +75,28 @@ final class VoteRound<T extends CertificateRequest> {
         for (T request : requests) {
             firstQuorumSize = Math.max(firstQuorumSize, rule.getRequiredVotes(request));
         }
-        long hedgeDelayMillis = 0;
+        List<PublicKey> firstQuorum = new ArrayList<>();
         for (int rank = 0; rank < ranking.length && ranking.length >= committee.threshold(); rank++) {
             PublicKey operator = committee.operators().get(ranking[rank]);
             if (context.selector.selectOperator(operator, rank < firstQuorumSize)) {
                 askMember(ranking[rank], requests);
             }
             if (rank < firstQuorumSize) {
-                hedgeDelayMillis = Math.max(hedgeDelayMillis, context.selector.getHedgeDelayMillis(operator));
+                firstQuorum.add(operator);
             }
         }
-        long delayMillis = hedgeDelayMillis;
-        hedgeTimer = context.environment.schedule(Duration.ofMillis(delayMillis), () -> hedge(delayMillis));
+        OperatorSelector.HedgeDelays delays = context.selector.beginRound(firstQuorum);
+        hedgeTimer = context.environment.schedule(Duration.ofMillis(delays.earlyMillis()), () -> hedgeEarly(delays));
         advance(requests);
+    }
+
+    private void hedgeEarly(OperatorSelector.HedgeDelays delays) {
+        if (context.selector.tryAcquireEarlyHedge()) {
+            hedge(delays.earlyMillis());
+        } else {
+            hedgeTimer = context.environment.schedule(
+                    Duration.ofMillis(delays.lateMillis() - delays.earlyMillis()), () -> hedge(delays.lateMillis()));
+        }
     }
 
     private void hedge(long delayMillis) {
