@@ -35,10 +35,12 @@ public final class HedgingExperiment {
         for (Behaviour behaviour : EnumSet.complementOf(EnumSet.of(Behaviour.HONEST))) {
             faults.put("two " + behaviour, busiest -> busiest.subList(0, 2).forEach(g -> g.behaviour = behaviour));
         }
-        faults.put("one stalls in 4%", busiest -> {
-            RandomGenerator random = new SplittableRandom(1);
-            busiest.getFirst().randomDelay = () -> Duration.ofMillis(random.nextInt(25) == 0 ? 400 : 3);
-        });
+        faults.put(
+                "one stalls in 4%",
+                busiest -> {
+                    RandomGenerator random = new SplittableRandom(1);
+                    busiest.getFirst().randomDelay = () -> Duration.ofMillis(random.nextInt(25) == 0 ? 400 : 3);
+                });
         faults.put("three sites", HedgingExperiment::spreadOverSites);
         faults.forEach((name, fault) -> {
             System.out.printf("%-22s all:   %s%n", name, runScenario(true, fault));

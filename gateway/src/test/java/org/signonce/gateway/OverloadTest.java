@@ -20,9 +20,9 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.Signature;
+import org.signonce.protocol.crypto.SigningKey;
 
 /** Open-loop load in virtual time, against guarantors that can vote for 200 payments per second each. The
  * lower bound of the limit is scaled down with that capacity. */

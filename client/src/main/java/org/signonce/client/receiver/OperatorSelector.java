@@ -156,7 +156,9 @@ final class OperatorSelector {
             lateMillis = Math.max(lateMillis, statistics.hedgeDelayMillis);
         }
         double earlyMillis = Math.clamp(
-                medianMillis * EARLY_HEDGE_FACTOR + EARLY_HEDGE_MARGIN_MILLIS, options.minHedgeDelayMillis(), lateMillis);
+                medianMillis * EARLY_HEDGE_FACTOR + EARLY_HEDGE_MARGIN_MILLIS,
+                options.minHedgeDelayMillis(),
+                lateMillis);
         return new HedgeDelays(Math.round(earlyMillis), Math.round(lateMillis));
     }
 
