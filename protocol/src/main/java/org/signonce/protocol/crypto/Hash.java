@@ -1,5 +1,6 @@
 package org.signonce.protocol.crypto;
 
+import org.jspecify.annotations.Nullable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -63,6 +64,17 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
             return Long.compareUnsigned(word0, other.word0);
         }
         return Arrays.compareUnsigned(encode(), other.encode());
+    }
+
+    /** Written out because the generated method is a chain of method handles, which is slow until it is inlined. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Hash hash && word0 == hash.word0 && word1 == hash.word1 && word2 == hash.word2 && word3 == hash.word3;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(((word0 * 31 + word1) * 31 + word2) * 31 + word3);
     }
 
     /** Returns lowercase hexadecimal. */

@@ -12,7 +12,7 @@ import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.codec.DecodeException;
+
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerkleTree;
@@ -48,8 +48,9 @@ public record VoteRequest(long routingVersion, List<Payment> payments) implement
         return new Payment(payment.signedSpend(), List.of(locks));
     }
 
+    @SuppressWarnings("ReferenceEquality") // Only withoutProofs and the decoder use that instance.
     public static boolean hasProofs(Payment payment) {
-        return !payment.locks().getFirst().proof().equals(OMITTED_PROOF);
+        return payment.locks().getFirst().proof() != OMITTED_PROOF;
     }
 
     public static VoteRequest readFrom(ByteReader reader) {
@@ -64,11 +65,7 @@ public record VoteRequest(long routingVersion, List<Payment> payments) implement
 
     private static Payment readPayment(ByteReader reader) {
         if (reader.readBoolean()) {
-            Payment payment = Payment.readFrom(reader);
-            if (!hasProofs(payment)) {
-                throw new DecodeException("a payment that is flagged as having proofs has an empty one");
-            }
-            return payment;
+            return Payment.readFrom(reader);
         }
         SignedSpend signedSpend = SignedSpend.readFrom(reader);
         ProvenLock[] locks = new ProvenLock[signedSpend.spend().inputs().size()];
