@@ -2,8 +2,8 @@ package org.signonce.protocol.crypto;
 
 import static org.signonce.protocol.crypto.VectorField.LANES;
 
-import java.math.BigInteger;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,131 +12,134 @@ import java.util.function.IntFunction;
 import org.signonce.protocol.Arguments;
 
 /**
- * Proves many Ed25519 signatures valid at once. Signature i goes to lane {@code i % LANES}, and each lane checks
+ * Proves many Ed25519 signatures valid at once, by checking
  *
  * <pre>[8](sum(z * R) + sum(z * k * A) - sum(z * S) * B) = 0</pre>
  *
- * with secret random 128-bit weights z. A lane that holds an invalid signature passes with probability 2^-128, and its
- * failure leaves the other lanes proven. Not thread-safe.
+ * with secret random 128-bit weights z. A set that holds an invalid signature passes with probability 2^-128. A set that
+ * fails is halved, so that few valid signatures stay unproven. Not thread-safe.
  */
 final class VectorBatchVerifier {
-    /** The tables of this many signatures (840 kB) fit in a second-level cache. */
-    static final int MAX_BATCH_SIZE = 128;
+    /** The points of this many signatures (300 kB) fit in a second-level cache. */
+    static final int MAX_BATCH_SIZE = 1024;
 
-    private static final BigInteger GROUP_ORDER =
-            BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
-    private static final Hash BASE_POINT =
-            Hash.fromHex("5866666666666666666666666666666666666666666666666666666666666666");
+    /** A failed set of at most this size is left to single verification. */
+    static final int MAX_UNPROVEN_SIZE = 12;
+
+    private static final Hash BASE_POINT = Hash.fromHex("5866666666666666666666666666666666666666666666666666666666666666");
+    private static final int BASE_POINT_INDEX = 2 * MAX_BATCH_SIZE;
     private static final int WEIGHT_BYTES = 16;
-    private static final int WEIGHT_DIGITS = 26;
 
-    private final SecureRandom random = new SecureRandom();
+    /** A well-formed signature's share of the equation; {@code baseScalar} is z * S. */
+    private record Equation(int index, BucketSum.Term commitment, BucketSum.Term key, long[] baseScalar) {}
+
+    private final SecureRandom random = createRandom();
     private final MessageDigest sha512 = Hasher.createDigest("SHA-512");
     private final PointDecoder decoder = new PointDecoder();
     private final VectorPoint point = new VectorPoint();
-    private final VectorPoint.Addend addend = new VectorPoint.Addend();
-    private final VectorPoint.Addend scratchAddend = new VectorPoint.Addend();
     private final Hash[] encodings = new Hash[LANES];
-    private final BigInteger[] baseScalars = new BigInteger[LANES];
-    private final WindowedTerm baseTerm = new WindowedTerm();
-    private final List<WindowedTerm> keyTerms = new ArrayList<>();
-    private final List<WindowedTerm> commitmentTerms = new ArrayList<>();
+    private final PointTable points = new PointTable(BASE_POINT_INDEX + LANES);
+    private final BucketSum bucketSum = new BucketSum(points);
 
     VectorBatchVerifier() {
-        loadPoints(baseTerm, lane -> BASE_POINT);
+        loadPoints(BASE_POINT_INDEX, _ -> BASE_POINT);
     }
 
-    /** Returns true for each signature that is proven valid. False means invalid, or in a lane with an invalid one. */
+    /** The default generator serializes all threads of the process on one lock. */
+    private static SecureRandom createRandom() {
+        try {
+            return SecureRandom.getInstance("DRBG");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks DRBG", e);
+        }
+    }
+
+    /** Returns true for each signature that is proven valid. False means invalid, or close to an invalid one. */
     boolean[] proveValid(List<SignedDigest> signatures) {
         Arguments.requireInRange("signature count", signatures.size(), 1, MAX_BATCH_SIZE);
-        int groupCount = Math.ceilDiv(signatures.size(), LANES);
         byte[] weights = new byte[signatures.size() * WEIGHT_BYTES];
         random.nextBytes(weights);
-        Arrays.fill(baseScalars, BigInteger.ZERO);
+        List<Equation> equations = new ArrayList<>(signatures.size());
+        for (int first = 0; first < signatures.size(); first += LANES) {
+            addEquations(signatures, first, weights, equations);
+        }
         boolean[] proven = new boolean[signatures.size()];
-        for (int group = 0; group < groupCount; group++) {
-            loadGroup(group, signatures, weights, proven);
-        }
-        for (int lane = 0; lane < LANES; lane++) {
-            baseTerm.setScalar(lane, baseScalars[lane].negate().mod(GROUP_ORDER));
-        }
-        sumTerms(groupCount);
-        for (int lane = 0; lane < LANES; lane++) {
-            boolean passed = point.isIdentity(lane);
-            for (int index = lane; index < proven.length; index += LANES) {
-                proven[index] &= passed;
-            }
+        if (!tryProve(equations, proven)) {
+            proveHalves(equations, proven);
         }
         return proven;
     }
 
-    /** Prepares the terms of {@code LANES} signatures. A malformed one gets the weight 0 and is not {@code included}. */
-    private void loadGroup(int group, List<SignedDigest> signatures, byte[] weights, boolean[] included) {
-        if (group == keyTerms.size()) {
-            keyTerms.add(new WindowedTerm());
-            commitmentTerms.add(new WindowedTerm());
-        }
-        WindowedTerm keyTerm = keyTerms.get(group);
-        WindowedTerm commitmentTerm = commitmentTerms.get(group);
-        int first = group * LANES;
+    /** Adds the well-formed ones of the {@code LANES} signatures from {@code first} on. */
+    private void addEquations(List<SignedDigest> signatures, int first, byte[] weights, List<Equation> equations) {
         IntFunction<SignedDigest> byLane = lane -> signatures.get(Math.min(first + lane, signatures.size() - 1));
-        int invalidLanes = loadPoints(keyTerm, lane -> byLane.apply(lane).key().point())
-                | loadPoints(
-                        commitmentTerm, lane -> byLane.apply(lane).signature().commitment());
-        for (int lane = 0; lane < LANES; lane++) {
-            SignedDigest entry = byLane.apply(lane);
-            BigInteger scalar = parseLittleEndian(entry.signature().scalar().encode());
-            BigInteger weight = BigInteger.ZERO;
-            if (first + lane < signatures.size()
-                    && (invalidLanes >> lane & 1) == 0
+        int invalidLanes = loadPoints(first, lane -> byLane.apply(lane).signature().commitment())
+                | loadPoints(MAX_BATCH_SIZE + first, lane -> byLane.apply(lane).key().point());
+        for (int index = first; index < Math.min(first + LANES, signatures.size()); index++) {
+            SignedDigest entry = signatures.get(index);
+            byte[] scalar = entry.signature().scalar().encode();
+            if ((invalidLanes >> (index - first) & 1) == 0
                     && PointEncodings.isCanonical(entry.signature().commitment())
-                    && scalar.compareTo(GROUP_ORDER) < 0) {
-                included[first + lane] = true;
-                weight = new BigInteger(1, weights, (first + lane) * WEIGHT_BYTES, WEIGHT_BYTES);
+                    && Scalars.isCanonical(scalar)) {
+                long[] weight = Scalars.parseSigned(weights, index * WEIGHT_BYTES, WEIGHT_BYTES);
+                long[] keyScalar = Scalars.reduce(Scalars.multiply(computeChallenge(entry), weight));
+                equations.add(new Equation(
+                        index,
+                        new BucketSum.Term(index, weight, WEIGHT_BYTES * Byte.SIZE),
+                        new BucketSum.Term(MAX_BATCH_SIZE + index, keyScalar, Scalars.REDUCED_BITS),
+                        Scalars.multiply(Scalars.parse(scalar, 0, Hash.BYTES), weight)));
             }
-            commitmentTerm.setScalar(lane, weight);
-            keyTerm.setScalar(lane, weight.multiply(computeChallenge(entry)).mod(GROUP_ORDER));
-            baseScalars[lane] = baseScalars[lane].add(weight.multiply(scalar));
         }
     }
 
     /** Returns the mask of the lanes whose encoding is not a point. */
-    private int loadPoints(WindowedTerm term, IntFunction<Hash> encodingByLane) {
+    private int loadPoints(int firstIndex, IntFunction<Hash> encodingByLane) {
         Arrays.setAll(encodings, encodingByLane);
         int invalidLanes = decoder.decode(encodings, point);
-        term.setPoint(point, addend, scratchAddend);
+        points.storePoints(firstIndex, point);
         return invalidLanes;
     }
 
-    private BigInteger computeChallenge(SignedDigest entry) {
+    private long[] computeChallenge(SignedDigest entry) {
         byte[] input = new byte[3 * Hash.BYTES];
         entry.signature().commitment().copyTo(input, 0);
         entry.key().point().copyTo(input, Hash.BYTES);
         entry.digest().copyTo(input, 2 * Hash.BYTES);
-        return parseLittleEndian(sha512.digest(input));
+        return Scalars.parse(sha512.digest(input), 0, 2 * Hash.BYTES);
     }
 
-    private static BigInteger parseLittleEndian(byte[] bytes) {
-        return new BigInteger(1, org.bouncycastle.util.Arrays.reverse(bytes));
-    }
-
-    /** Straus's method: all terms share one sequence of doublings. Leaves 8 times the sum in {@link #point}. */
-    private void sumTerms(int groupCount) {
-        point.setIdentity();
-        for (int digitIndex = WindowedTerm.MAX_DIGITS - 1; digitIndex >= 0; digitIndex--) {
-            addDigit(baseTerm, digitIndex);
-            for (int group = 0; group < groupCount; group++) {
-                addDigit(keyTerms.get(group), digitIndex);
-                if (digitIndex < WEIGHT_DIGITS) {
-                    addDigit(commitmentTerms.get(group), digitIndex);
-                }
-            }
-            point.doubleRepeatedly(digitIndex > 0 ? WindowedTerm.WINDOW_BITS : 3);
+    private void proveHalves(List<Equation> failed, boolean[] proven) {
+        if (failed.size() <= MAX_UNPROVEN_SIZE) {
+            return;
+        }
+        List<Equation> lower = failed.subList(0, failed.size() / 2);
+        List<Equation> upper = failed.subList(lower.size(), failed.size());
+        boolean isLowerValid = tryProve(lower, proven);
+        if (!isLowerValid) {
+            proveHalves(lower, proven);
+        }
+        if (isLowerValid || !tryProve(upper, proven)) {
+            proveHalves(upper, proven);
         }
     }
 
-    private void addDigit(WindowedTerm term, int digitIndex) {
-        term.selectMultiple(digitIndex, addend);
-        point.addPoint(addend);
+    /** Marks all of {@code equations} as {@code proven} if their sum holds, and returns whether it does. */
+    private boolean tryProve(List<Equation> equations, boolean[] proven) {
+        if (equations.isEmpty()) {
+            return true;
+        }
+        List<BucketSum.Term> terms = new ArrayList<>(2 * equations.size() + 1);
+        long[] baseScalar = new long[equations.getFirst().baseScalar.length];
+        for (Equation equation : equations) {
+            terms.add(equation.commitment);
+            terms.add(equation.key);
+            for (int limb = 0; limb < baseScalar.length; limb++) {
+                baseScalar[limb] -= equation.baseScalar[limb];
+            }
+        }
+        terms.add(new BucketSum.Term(BASE_POINT_INDEX, Scalars.reduce(Scalars.carry(baseScalar)), Scalars.REDUCED_BITS));
+        boolean isValid = bucketSum.hasSmallOrder(terms);
+        equations.forEach(equation -> proven[equation.index] = isValid);
+        return isValid;
     }
 }

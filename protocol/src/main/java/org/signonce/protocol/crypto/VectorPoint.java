@@ -57,13 +57,33 @@ final class VectorPoint {
         multiply(result.scaledT, t, TWICE_D);
     }
 
+    void copyLane(int lane, VectorPoint source, int sourceLane) {
+        for (int offset = 0; offset < x.length; offset += VectorField.LANES) {
+            x[offset + lane] = source.x[offset + sourceLane];
+            y[offset + lane] = source.y[offset + sourceLane];
+            z[offset + lane] = source.z[offset + sourceLane];
+            t[offset + lane] = source.t[offset + sourceLane];
+        }
+    }
+
     void addPoint(Addend other) {
+        multiply(z, z, other.twiceZ);
+        completeAddition(other);
+    }
+
+    /** Adds a point with Z = 1, without reading its {@code twiceZ}. */
+    void addAffinePoint(Addend other) {
+        add(z, z, z);
+        completeAddition(other);
+    }
+
+    /** {@link #z} holds twice the product of both Z, of magnitude at most 2. */
+    private void completeAddition(Addend other) {
         subtract(e, y, x);
         add(h, y, x);
         multiply(x, e, other.difference);
         multiply(y, h, other.sum);
         multiply(t, t, other.scaledT);
-        multiply(z, z, other.twiceZ);
         subtract(e, y, x);
         add(h, y, x);
         subtract(f, z, t);

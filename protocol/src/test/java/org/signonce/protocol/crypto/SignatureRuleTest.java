@@ -1,5 +1,6 @@
 package org.signonce.protocol.crypto;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,7 +136,7 @@ class SignatureRuleTest {
         List<SignedDigest> entries = Stream.generate(this::createValid)
                 .limit(VectorBatchVerifier.MAX_BATCH_SIZE)
                 .toList();
-        for (int size = entries.size(); size > 0; size--) {
+        for (int size = entries.size(); size > 0; size -= 1 + size / 32) {
             assertThat(verifier.proveValid(entries.subList(0, size)))
                     .hasSize(size)
                     .containsOnly(true);
@@ -143,7 +144,7 @@ class SignatureRuleTest {
     }
 
     @Test
-    void neverProvesACorruptedSignatureAndStillProvesTheOtherLanes() {
+    void neverProvesACorruptedSignatureAndStillProvesDistantOnes() {
         List<SignedDigest> valid = Stream.generate(this::createValid).limit(20).toList();
         for (int bit = 0; bit < 8 * (Signature.BYTES + 2 * Hash.BYTES); bit++) {
             int corruptedIndex = random.nextInt(valid.size());
@@ -165,9 +166,22 @@ class SignatureRuleTest {
             assertThat(proven[corruptedIndex]).as("bit %d", bit).isFalse();
             assertThat(entries.get(corruptedIndex).verify()).as("bit %d", bit).isFalse();
             for (int index = 0; index < proven.length; index++) {
-                assertThat(proven[index] || (index - corruptedIndex) % VectorField.LANES == 0)
+                assertThat(proven[index] || Math.abs(index - corruptedIndex) < VectorBatchVerifier.MAX_UNPROVEN_SIZE)
                         .isTrue();
             }
+        }
+    }
+
+    @Test
+    void findsAnInvalidSignatureWithEveryWindowSize() {
+        List<SignedDigest> valid = Stream.generate(this::createValid).limit(VectorBatchVerifier.MAX_BATCH_SIZE).toList();
+        for (int size = valid.size(); size > 0; size = size * 3 / 4) {
+            List<SignedDigest> entries = new ArrayList<>(valid.subList(0, size));
+            int invalidIndex = random.nextInt(size);
+            entries.set(invalidIndex, addToScalar(entries.get(invalidIndex), BigInteger.ONE));
+            boolean[] proven = verifier.proveValid(entries);
+            assertThat(proven[invalidIndex]).as("size %d", size).isFalse();
+            assertThat(IntStream.range(0, size).filter(index -> !proven[index]).count()).isLessThanOrEqualTo(VectorBatchVerifier.MAX_UNPROVEN_SIZE);
         }
     }
 
