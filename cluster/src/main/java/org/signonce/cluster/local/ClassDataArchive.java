@@ -104,7 +104,7 @@ final class ClassDataArchive {
 
     /** Covers everything that the JVM compares before it maps an archive. */
     private static UUID computeKey(List<String> libraries) {
-        var text = new StringBuilder(JvmOptions.getJavaExecutable() + Runtime.version());
+        var text = new StringBuilder(JvmOptions.getJavaExecutable() + Runtime.version() + JvmOptions.REQUIRED);
         for (String library : libraries) {
             var jar = new File(library);
             text.append(library).append(jar.length()).append(jar.lastModified());

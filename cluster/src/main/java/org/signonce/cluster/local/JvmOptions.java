@@ -20,7 +20,9 @@ public final class JvmOptions {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "--add-modules=jdk.incubator.vector",
-            "-XX:+ExitOnOutOfMemoryError");
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+UseCompactObjectHeaders",
+            "-Dio.netty.leakDetection.level=disabled");
 
     private static final String USER_OPTIONS_VARIABLE = "SIGNONCE_NODE_JAVA_OPTS";
     private static final int SMALL_MACHINE_CORES = 4;
@@ -74,11 +76,16 @@ public final class JvmOptions {
         } else {
             options.addAll(List.of(
                     "-XX:+UseG1GC",
+                    
                     "-Xms" + Math.min(256, heapMib) + "m",
                     "-XX:MaxGCPauseMillis=20",
                     "-XX:ParallelGCThreads=4",
                     "-XX:ConcGCThreads=1",
                     "-XX:CICompilerCount=3"));
+            if (System.getProperty("os.name").equals("Linux")) {
+                // Lock tables are accessed at random, and a TLB miss is especially slow in a virtual machine.
+                options.add("-XX:+UseTransparentHugePages");
+            }
         }
         String userOptions = Objects.requireNonNullElse(System.getenv(USER_OPTIONS_VARIABLE), "");
         Arrays.stream(userOptions.split("\\s+"))

@@ -15,7 +15,7 @@ import org.signonce.testkit.workload.TrafficSpec;
 
 /** One worker's share of the honest wallets and their traffic, divided among load threads. */
 public final class HonestTraffic {
-    private static final double MAX_RATE_PER_THREAD = 8_000;
+    private static final double MAX_RATE_PER_THREAD = 12_000;
     private static final int MIN_WALLETS_PER_THREAD = 100;
     private static final int MAX_THREADS = 256;
     private static final long DRAIN_POLL_INTERVAL_MS = 100;

@@ -49,7 +49,7 @@ public record TrafficSpec(
             /* statusQueryRatio= */ 0,
             /* floodRatePerSecond= */ 0,
             /* loadThreads= */ 0,
-            /* terminalFlushIntervalMicros= */ 2_000,
+            /* terminalFlushIntervalMicros= */ 4_000,
             /* terminalThrottle= */ true);
 
     /** An interval with a constant mean rate, summed over all workers. */
