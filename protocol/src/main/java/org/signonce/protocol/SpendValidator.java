@@ -1,5 +1,6 @@
 package org.signonce.protocol;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,12 +93,14 @@ public final class SpendValidator {
     /** Verifies the owner's signature of each spend whose entry in {@code refusals} is null, and records failures. */
     public static void checkOwnerSignatures(List<SignedSpend> spends, @Nullable RefusalCode[] refusals) {
         SignatureBatch batch = new SignatureBatch();
+        List<SignedSpend> batched = new ArrayList<>(refusals.length);
         for (int index = 0; index < refusals.length; index++) {
             if (refusals[index] == null) {
                 addOwnerSignature(batch, spends.get(index));
+                batched.add(spends.get(index));
             }
         }
-        boolean[] valid = batch.verify();
+        boolean[] valid = batch.verify((hint, index) -> batched.get(index).setHint(hint));
         int batchIndex = 0;
         for (int index = 0; index < refusals.length; index++) {
             if (refusals[index] == null && !valid[batchIndex++]) {
@@ -107,7 +110,7 @@ public final class SpendValidator {
     }
 
     private static void addOwnerSignature(SignatureBatch batch, SignedSpend signedSpend) {
-        batch.add(signedSpend.spend().owner(), signedSpend.id(), signedSpend.signature());
+        batch.add(signedSpend.spend().owner(), signedSpend.id(), signedSpend.signature(), signedSpend.getHint());
     }
 
     /** Checks every input of {@code payment} against its lock and proof, but not the owner's signature. */

@@ -81,8 +81,9 @@ final class BucketSum {
         int bestBits = MIN_WINDOW_BITS;
         int bestCost = Integer.MAX_VALUE;
         for (int bits = MIN_WINDOW_BITS; bits <= MAX_WINDOW_BITS; bits++) {
-            int cost = countGroups(Scalars.REDUCED_BITS, bits) * (longestCount * POINT_COST + (BUCKET_COST << (bits - 1)))
-                    + countGroups(shortBits, bits) * (terms.size() - longestCount) * POINT_COST;
+            int cost =
+                    countGroups(Scalars.REDUCED_BITS, bits) * (longestCount * POINT_COST + (BUCKET_COST << (bits - 1)))
+                            + countGroups(shortBits, bits) * (terms.size() - longestCount) * POINT_COST;
             if (cost < bestCost) {
                 bestCost = cost;
                 bestBits = bits;
@@ -106,7 +107,8 @@ final class BucketSum {
         Arrays.fill(digits, 0, terms.size() * windowCount, (short) 0);
         for (int index = 0; index < terms.size(); index++) {
             Term term = terms.get(index);
-            Scalars.writeDigits(term.scalar, windowBits, Math.ceilDiv(term.bitCount, windowBits), digits, index, terms.size());
+            Scalars.writeDigits(
+                    term.scalar, windowBits, Math.ceilDiv(term.bitCount, windowBits), digits, index, terms.size());
         }
     }
 

@@ -5,6 +5,7 @@ import static org.signonce.protocol.crypto.VectorField.LIMBS;
 import static org.signonce.protocol.crypto.VectorField.getExponent;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Reads and writes single lanes of {@link VectorField} elements. */
@@ -13,6 +14,9 @@ final class FieldLanes {
     private static final double[] UNITS = IntStream.range(0, LIMBS)
             .mapToDouble(limb -> Math.scalb(1.0, getExponent(limb)))
             .toArray();
+
+    private static final double[] INVERSE_UNITS =
+            Arrays.stream(UNITS).map(unit -> 1 / unit).toArray();
 
     private FieldLanes() {}
 
@@ -32,6 +36,27 @@ final class FieldLanes {
         return element;
     }
 
+    /** Sets a lane, with magnitude 1, to the low 255 bits of {@code littleEndian}. */
+    static void set(double[] element, int lane, Hash littleEndian) {
+        set(
+                element,
+                lane,
+                Long.reverseBytes(littleEndian.word0()),
+                Long.reverseBytes(littleEndian.word1()),
+                Long.reverseBytes(littleEndian.word2()),
+                Long.reverseBytes(littleEndian.word3()));
+    }
+
+    /** Returns a lane's representative in {@code [0, MODULUS)}, little-endian. */
+    static Hash encode(double[] element, int lane) {
+        long[] limbs = getCanonicalLimbs(element, lane);
+        return new Hash(
+                Long.reverseBytes(limbs[0] | limbs[1] << 43),
+                Long.reverseBytes(limbs[1] >>> 21 | limbs[2] << 21),
+                Long.reverseBytes(limbs[3] | limbs[4] << 42),
+                Long.reverseBytes(limbs[4] >>> 22 | limbs[5] << 21));
+    }
+
     /** Sets a lane, with magnitude 1, to the low 255 bits of four words, least significant first. */
     static void set(double[] element, int lane, long word0, long word1, long word2, long word3) {
         long[] limbs = {word0, word0 >>> 43 | word1 << 21, word1 >>> 21, word2, word2 >>> 42 | word3 << 22, word3 >>> 21
@@ -47,7 +72,7 @@ final class FieldLanes {
     }
 
     private static int getWidth(int limb) {
-        return getExponent(limb + 1) - getExponent(limb);
+        return 43 - (limb & 1);
     }
 
     private static long getMask(int limb) {
@@ -79,7 +104,7 @@ final class FieldLanes {
     static long[] getCanonicalLimbs(double[] element, int lane) {
         long[] limbs = new long[LIMBS];
         for (int limb = 0; limb < LIMBS; limb++) {
-            limbs[limb] = (long) (element[limb * LANES + lane] / UNITS[limb]);
+            limbs[limb] = (long) (element[limb * LANES + lane] * INVERSE_UNITS[limb]);
         }
         for (long overflow = propagateCarries(limbs); overflow != 0; overflow = propagateCarries(limbs)) {
             limbs[0] += 19 * overflow;

@@ -1,12 +1,12 @@
 package org.signonce.protocol.crypto;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -69,7 +69,11 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
     /** Written out because the generated method is a chain of method handles, which is slow until it is inlined. */
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Hash hash && word0 == hash.word0 && word1 == hash.word1 && word2 == hash.word2 && word3 == hash.word3;
+        return other instanceof Hash hash
+                && word0 == hash.word0
+                && word1 == hash.word1
+                && word2 == hash.word2
+                && word3 == hash.word3;
     }
 
     @Override

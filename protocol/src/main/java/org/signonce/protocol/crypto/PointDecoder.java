@@ -8,6 +8,7 @@ import static org.signonce.protocol.crypto.VectorField.square;
 import static org.signonce.protocol.crypto.VectorField.subtract;
 
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Decompresses one point per lane, as in RFC 8032, section 5.1.3. Not thread-safe. */
 final class PointDecoder {
@@ -24,20 +25,21 @@ final class PointDecoder {
 
     /**
      * Decodes one encoding per lane, each with a y below the modulus. Returns the bit mask of the lanes that are not on the
-     * curve; those lanes of {@code result} hold arbitrary field elements.
+     * curve, or whose element of {@code xHints} is wrong; those lanes of {@code result} hold arbitrary field elements. The
+     * hints are used only if every lane has one.
      */
-    int decode(Hash[] encodings, VectorPoint result) {
+    int decode(Hash[] encodings, @Nullable Hash[] xHints, VectorPoint result) {
+        boolean hasHints = true;
         for (int lane = 0; lane < LANES; lane++) {
-            Hash encoding = encodings[lane];
-            FieldLanes.set(
-                    result.y,
-                    lane,
-                    Long.reverseBytes(encoding.word0()),
-                    Long.reverseBytes(encoding.word1()),
-                    Long.reverseBytes(encoding.word2()),
-                    Long.reverseBytes(encoding.word3()));
+            FieldLanes.set(result.y, lane, encodings[lane]);
+            Hash xHint = xHints[lane];
+            if (xHint == null) {
+                hasHints = false;
+            } else {
+                FieldLanes.set(result.x, lane, xHint);
+            }
         }
-        int invalidLanes = solveForX(result.x, result.y);
+        int invalidLanes = solveForX(result.x, result.y, hasHints);
         for (int lane = 0; lane < LANES; lane++) {
             boolean expectedOdd = (encodings[lane].word3() & 0x80) != 0;
             if (FieldLanes.isOdd(result.x, lane) != expectedOdd) {
@@ -49,15 +51,17 @@ final class PointDecoder {
         return invalidLanes;
     }
 
-    /** Solves x^2 = (y^2 - 1) / (d y^2 + 1) and returns the mask of the lanes without a solution. */
-    private int solveForX(double[] x, double[] y) {
+    /** Solves x^2 = (y^2 - 1) / (d y^2 + 1) and returns the mask of the lanes in which the candidate gives no solution. */
+    private int solveForX(double[] x, double[] y, boolean hasCandidate) {
         square(first, y);
         subtract(numerator, first, VectorPoint.ONE);
         multiply(denominator, first, D);
         add(denominator, denominator, VectorPoint.ONE);
-        multiply(base, numerator, denominator);
-        raiseToRootExponent(x);
-        multiply(x, x, numerator);
+        if (!hasCandidate) {
+            multiply(base, numerator, denominator);
+            raiseToRootExponent(x);
+            multiply(x, x, numerator);
+        }
 
         square(first, x);
         multiply(first, first, denominator);
@@ -66,11 +70,11 @@ final class PointDecoder {
         multiply(third, x, SQRT_MINUS_ONE);
         int invalidLanes = 0;
         for (int lane = 0; lane < LANES; lane++) {
-            if (FieldLanes.isZero(second, lane)) {
-                FieldLanes.copy(x, third, lane);
-            } else if (!FieldLanes.isZero(first, lane)) {
-                invalidLanes |= 1 << lane;
+            if (FieldLanes.isZero(first, lane)) {
+                continue;
             }
+            FieldLanes.copy(x, third, lane);
+            invalidLanes |= FieldLanes.isZero(second, lane) ? 0 : 1 << lane;
         }
         return invalidLanes;
     }

@@ -8,7 +8,8 @@ import java.util.Arrays;
  * significant first. After {@link #carry}, every limb but the last is in {@code [-2^27, 2^27)}.
  */
 final class Scalars {
-    static final BigInteger GROUP_ORDER = BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
+    static final BigInteger GROUP_ORDER =
+            BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
 
     /** The result of {@link #reduce} has a magnitude below 2 to the power of one less than this. */
     static final int REDUCED_BITS = 253;
@@ -114,7 +115,8 @@ final class Scalars {
             pending += value[limbIndex++] << pendingBits;
         }
         if (Math.abs(pending) > half) {
-            throw new IllegalArgumentException("value does not fit in %d digits of %d bits".formatted(digitCount, digitBits));
+            throw new IllegalArgumentException(
+                    "value does not fit in %d digits of %d bits".formatted(digitCount, digitBits));
         }
         digits[offset + (digitCount - 1) * stride] = (short) pending;
     }

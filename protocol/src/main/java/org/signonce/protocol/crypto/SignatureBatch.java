@@ -2,6 +2,8 @@ package org.signonce.protocol.crypto;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies many signatures together. Each result equals that of {@link PublicKey#verify}. Not thread-safe. */
 public final class SignatureBatch {
@@ -20,7 +22,11 @@ public final class SignatureBatch {
 
     /** Adds a signature and returns its index in the result of {@link #verify}. */
     public int add(PublicKey key, Hash digest, Signature signature) {
-        entries.add(new SignedDigest(key, digest, signature));
+        return add(key, digest, signature, null);
+    }
+
+    public int add(PublicKey key, Hash digest, Signature signature, @Nullable SignatureHint hint) {
+        entries.add(new SignedDigest(key, digest, signature, hint));
         return entries.size() - 1;
     }
 
@@ -29,11 +35,16 @@ public final class SignatureBatch {
     }
 
     public boolean[] verify() {
+        return verify((_, _) -> {});
+    }
+
+    /** Also passes each hint that the verification happens to compute, with the index of its signature. */
+    public boolean[] verify(ObjIntConsumer<SignatureHint> hintConsumer) {
         boolean[] valid = new boolean[entries.size()];
         if (valid.length >= MIN_VECTOR_BATCH_SIZE) {
             VectorWarmUp.recordDemand(valid.length);
             if (isVectorized()) {
-                proveValid(valid);
+                proveValid(valid, hintConsumer);
             }
         }
         for (int index = 0; index < valid.length; index++) {
@@ -42,12 +53,15 @@ public final class SignatureBatch {
         return valid;
     }
 
-    private void proveValid(boolean[] proven) {
+    private void proveValid(boolean[] proven, ObjIntConsumer<SignatureHint> hintConsumer) {
         int chunkCount = Math.ceilDiv(proven.length, VectorBatchVerifier.MAX_BATCH_SIZE);
         int chunkSize = Math.ceilDiv(proven.length, chunkCount * VectorField.LANES) * VectorField.LANES;
         for (int start = 0; start < proven.length; start += chunkSize) {
-            boolean[] chunk =
-                    VERIFIER.get().proveValid(entries.subList(start, Math.min(start + chunkSize, proven.length)));
+            int firstIndex = start;
+            boolean[] chunk = VERIFIER.get()
+                    .proveValid(
+                            entries.subList(start, Math.min(start + chunkSize, proven.length)),
+                            (hint, index) -> hintConsumer.accept(hint, firstIndex + index));
             System.arraycopy(chunk, 0, proven, start, chunk.length);
         }
     }

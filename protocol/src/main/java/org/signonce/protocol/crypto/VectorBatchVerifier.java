@@ -8,7 +8,8 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 
 /**
@@ -26,7 +27,8 @@ final class VectorBatchVerifier {
     /** A failed set of at most this size is left to single verification. */
     static final int MAX_UNPROVEN_SIZE = 12;
 
-    private static final Hash BASE_POINT = Hash.fromHex("5866666666666666666666666666666666666666666666666666666666666666");
+    private static final Hash BASE_POINT =
+            Hash.fromHex("5866666666666666666666666666666666666666666666666666666666666666");
     private static final int BASE_POINT_INDEX = 2 * MAX_BATCH_SIZE;
     private static final int WEIGHT_BYTES = 16;
 
@@ -36,13 +38,19 @@ final class VectorBatchVerifier {
     private final SecureRandom random = createRandom();
     private final MessageDigest sha512 = Hasher.createDigest("SHA-512");
     private final PointDecoder decoder = new PointDecoder();
-    private final VectorPoint point = new VectorPoint();
-    private final Hash[] encodings = new Hash[LANES];
+    private final VectorPoint commitments = new VectorPoint();
+    private final VectorPoint keys = new VectorPoint();
+    private final Hash[] commitmentEncodings = new Hash[LANES];
+    private final Hash[] keyEncodings = new Hash[LANES];
+    private final @Nullable Hash[] commitmentHints = new Hash[LANES];
+    private final @Nullable Hash[] keyHints = new Hash[LANES];
     private final PointTable points = new PointTable(BASE_POINT_INDEX + LANES);
     private final BucketSum bucketSum = new BucketSum(points);
 
     VectorBatchVerifier() {
-        loadPoints(BASE_POINT_INDEX, _ -> BASE_POINT);
+        Arrays.fill(keyEncodings, BASE_POINT);
+        decoder.decode(keyEncodings, keyHints, keys);
+        points.storePoints(BASE_POINT_INDEX, keys);
     }
 
     /** The default generator serializes all threads of the process on one lock. */
@@ -56,12 +64,29 @@ final class VectorBatchVerifier {
 
     /** Returns true for each signature that is proven valid. False means invalid, or close to an invalid one. */
     boolean[] proveValid(List<SignedDigest> signatures) {
+        return proveValid(signatures, (_, _) -> {});
+    }
+
+    /** Also passes a hint, with its index, for each well-formed signature that came without one. */
+    boolean[] proveValid(List<SignedDigest> signatures, ObjIntConsumer<SignatureHint> hintConsumer) {
         Arguments.requireInRange("signature count", signatures.size(), 1, MAX_BATCH_SIZE);
         byte[] weights = new byte[signatures.size() * WEIGHT_BYTES];
         random.nextBytes(weights);
         List<Equation> equations = new ArrayList<>(signatures.size());
         for (int first = 0; first < signatures.size(); first += LANES) {
-            addEquations(signatures, first, weights, equations);
+            int invalidLanes = loadPoints(signatures, first);
+            for (int lane = 0; lane < Math.min(LANES, signatures.size() - first); lane++) {
+                if ((invalidLanes >> lane & 1) == 0) {
+                    SignedDigest entry = signatures.get(first + lane);
+                    addEquation(entry, first + lane, weights, equations);
+                    if (entry.hint() == null) {
+                        hintConsumer.accept(
+                                new SignatureHint(
+                                        FieldLanes.encode(keys.x, lane), FieldLanes.encode(commitments.x, lane)),
+                                first + lane);
+                    }
+                }
+            }
         }
         boolean[] proven = new boolean[signatures.size()];
         if (!tryProve(equations, proven)) {
@@ -70,34 +95,35 @@ final class VectorBatchVerifier {
         return proven;
     }
 
-    /** Adds the well-formed ones of the {@code LANES} signatures from {@code first} on. */
-    private void addEquations(List<SignedDigest> signatures, int first, byte[] weights, List<Equation> equations) {
-        IntFunction<SignedDigest> byLane = lane -> signatures.get(Math.min(first + lane, signatures.size() - 1));
-        int invalidLanes = loadPoints(first, lane -> byLane.apply(lane).signature().commitment())
-                | loadPoints(MAX_BATCH_SIZE + first, lane -> byLane.apply(lane).key().point());
-        for (int index = first; index < Math.min(first + LANES, signatures.size()); index++) {
-            SignedDigest entry = signatures.get(index);
-            byte[] scalar = entry.signature().scalar().encode();
-            if ((invalidLanes >> (index - first) & 1) == 0
-                    && PointEncodings.isCanonical(entry.signature().commitment())
-                    && Scalars.isCanonical(scalar)) {
-                long[] weight = Scalars.parseSigned(weights, index * WEIGHT_BYTES, WEIGHT_BYTES);
-                long[] keyScalar = Scalars.reduce(Scalars.multiply(computeChallenge(entry), weight));
-                equations.add(new Equation(
-                        index,
-                        new BucketSum.Term(index, weight, WEIGHT_BYTES * Byte.SIZE),
-                        new BucketSum.Term(MAX_BATCH_SIZE + index, keyScalar, Scalars.REDUCED_BITS),
-                        Scalars.multiply(Scalars.parse(scalar, 0, Hash.BYTES), weight)));
-            }
+    /** Decodes the points of the {@code LANES} signatures from {@code first} on, and returns the mask of those that fail. */
+    private int loadPoints(List<SignedDigest> signatures, int first) {
+        for (int lane = 0; lane < LANES; lane++) {
+            SignedDigest entry = signatures.get(Math.min(first + lane, signatures.size() - 1));
+            SignatureHint hint = entry.hint();
+            commitmentEncodings[lane] = entry.signature().commitment();
+            keyEncodings[lane] = entry.key().point();
+            commitmentHints[lane] = hint == null ? null : hint.commitmentX();
+            keyHints[lane] = hint == null ? null : hint.keyX();
         }
+        int invalidLanes = decoder.decode(commitmentEncodings, commitmentHints, commitments)
+                | decoder.decode(keyEncodings, keyHints, keys);
+        points.storePoints(first, commitments);
+        points.storePoints(MAX_BATCH_SIZE + first, keys);
+        return invalidLanes;
     }
 
-    /** Returns the mask of the lanes whose encoding is not a point. */
-    private int loadPoints(int firstIndex, IntFunction<Hash> encodingByLane) {
-        Arrays.setAll(encodings, encodingByLane);
-        int invalidLanes = decoder.decode(encodings, point);
-        points.storePoints(firstIndex, point);
-        return invalidLanes;
+    /** Adds nothing if the signature is not canonical. */
+    private void addEquation(SignedDigest entry, int index, byte[] weights, List<Equation> equations) {
+        byte[] scalar = entry.signature().scalar().encode();
+        if (PointEncodings.isCanonical(entry.signature().commitment()) && Scalars.isCanonical(scalar)) {
+            long[] weight = Scalars.parseSigned(weights, index * WEIGHT_BYTES, WEIGHT_BYTES);
+            long[] keyScalar = Scalars.reduce(Scalars.multiply(computeChallenge(entry), weight));
+            equations.add(new Equation(
+                    index,
+                    new BucketSum.Term(index, weight, WEIGHT_BYTES * Byte.SIZE),
+                    new BucketSum.Term(MAX_BATCH_SIZE + index, keyScalar, Scalars.REDUCED_BITS),
+                    Scalars.multiply(Scalars.parse(scalar, 0, Hash.BYTES), weight)));
+        }
     }
 
     private long[] computeChallenge(SignedDigest entry) {
@@ -137,7 +163,8 @@ final class VectorBatchVerifier {
                 baseScalar[limb] -= equation.baseScalar[limb];
             }
         }
-        terms.add(new BucketSum.Term(BASE_POINT_INDEX, Scalars.reduce(Scalars.carry(baseScalar)), Scalars.REDUCED_BITS));
+        terms.add(
+                new BucketSum.Term(BASE_POINT_INDEX, Scalars.reduce(Scalars.carry(baseScalar)), Scalars.REDUCED_BITS));
         boolean isValid = bucketSum.hasSmallOrder(terms);
         equations.forEach(equation -> proven[equation.index] = isValid);
         return isValid;

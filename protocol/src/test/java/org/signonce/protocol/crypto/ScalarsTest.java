@@ -43,11 +43,14 @@ class ScalarsTest {
             int digitBits = random.nextInt(3, 9);
             BigInteger expectedWeight = new BigInteger(org.bouncycastle.util.Arrays.reverse(weight));
             long[] weightLimbs = Scalars.parseSigned(weight, 0, weight.length);
-            long[] product = Scalars.reduce(Scalars.multiply(Scalars.parse(challenge, 0, challenge.length), weightLimbs));
+            long[] product =
+                    Scalars.reduce(Scalars.multiply(Scalars.parse(challenge, 0, challenge.length), weightLimbs));
 
             assertThat(sumDigits(weightLimbs, digitBits, 128)).isEqualTo(expectedWeight);
             assertThat(sumDigits(product, digitBits, Scalars.REDUCED_BITS).mod(ReferenceCurve.ORDER))
-                    .isEqualTo(ReferenceCurve.fromLittleEndian(challenge).multiply(expectedWeight).mod(ReferenceCurve.ORDER));
+                    .isEqualTo(ReferenceCurve.fromLittleEndian(challenge)
+                            .multiply(expectedWeight)
+                            .mod(ReferenceCurve.ORDER));
         }
     }
 
@@ -58,9 +61,12 @@ class ScalarsTest {
 
     @Test
     void onlyScalarsBelowTheGroupOrderAreCanonical() {
-        assertThat(Scalars.isCanonical(ReferenceCurve.toLittleEndian(ReferenceCurve.ORDER).encode())).isFalse();
+        assertThat(Scalars.isCanonical(
+                        ReferenceCurve.toLittleEndian(ReferenceCurve.ORDER).encode()))
+                .isFalse();
         for (int bit = 0; bit < 256; bit++) {
-            assertThat(Scalars.isCanonical(ReferenceCurve.toLittleEndian(ReferenceCurve.ORDER.flipBit(bit)).encode()))
+            assertThat(Scalars.isCanonical(ReferenceCurve.toLittleEndian(ReferenceCurve.ORDER.flipBit(bit))
+                            .encode()))
                     .isEqualTo(ReferenceCurve.ORDER.testBit(bit));
         }
     }

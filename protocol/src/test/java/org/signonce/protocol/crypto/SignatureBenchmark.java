@@ -23,7 +23,9 @@ public final class SignatureBenchmark {
             for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
                 bestMicros = Math.min(bestMicros, measureMicros(signatures.subList(0, size)));
             }
-            System.out.printf("batch_size=%d vectorized=%b us_per_signature=%.1f%n", size, SignatureBatch.isVectorized(), bestMicros);
+            System.out.printf(
+                    "batch_size=%d vectorized=%b us_per_signature=%.1f%n",
+                    size, SignatureBatch.isVectorized(), bestMicros);
         }
     }
 

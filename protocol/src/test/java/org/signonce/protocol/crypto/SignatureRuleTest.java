@@ -1,6 +1,5 @@
 package org.signonce.protocol.crypto;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.codec.ByteWriter;
@@ -172,16 +172,73 @@ class SignatureRuleTest {
         }
     }
 
+    private static SignedDigest withHint(SignedDigest entry, SignatureHint hint) {
+        return new SignedDigest(entry.key(), entry.digest(), entry.signature(), hint);
+    }
+
+    @Test
+    void computedHintsProveExactlyTheValidEdgeCases() {
+        for (Case edge : createEdgeCases()) {
+            List<SignatureHint> hints = new ArrayList<>();
+            verifier.proveValid(List.of(edge.entry), (hint, _) -> hints.add(hint));
+            assertThat(hints.isEmpty() && edge.expected).as(edge.name).isFalse();
+            SignatureHint hint = hints.isEmpty() ? new SignatureHint(Hash.ZERO, Hash.ZERO) : hints.getFirst();
+            assertThat(verifier.proveValid(List.of(withHint(edge.entry, hint)))[0])
+                    .as(edge.name)
+                    .isEqualTo(edge.expected);
+        }
+    }
+
+    @Test
+    void aWrongHintProvesNothingAndDoesNotChangeTheResult() {
+        SignedDigest entry = createValid();
+        List<SignatureHint> hints = new ArrayList<>();
+        verifier.proveValid(List.of(entry), (hint, _) -> hints.add(hint));
+        SignatureBatch batch = new SignatureBatch();
+        for (int bit = 0; bit < 2 * 256; bit++) {
+            byte[] bytes = hints.getFirst().encode();
+            bytes[bit / 8] ^= (byte) (1 << (bit % 8));
+            SignatureHint hint = new SignatureHint(Hash.fromBytes(bytes, 0), Hash.fromBytes(bytes, Hash.BYTES));
+            boolean isIgnoredBit = bit % 256 == 255;
+            assertThat(verifier.proveValid(List.of(withHint(entry, hint)))[0])
+                    .as("bit %d", bit)
+                    .isEqualTo(isIgnoredBit);
+            batch.add(entry.key(), entry.digest(), entry.signature(), hint);
+        }
+        assertThat(batch.verify()).containsOnly(true);
+    }
+
+    @Test
+    void aHintCannotOverrideTheSignOfAPoint() {
+        BigInteger secret = new BigInteger(250, random);
+        BigInteger nonce = new BigInteger(250, random);
+        Hash key = ReferenceCurve.BASE.multiply(secret).encode();
+        Hash commitment = ReferenceCurve.BASE.multiply(nonce).encode();
+        Hash negatedCommitment = ReferenceCurve.BASE
+                .multiply(ReferenceCurve.ORDER.subtract(nonce))
+                .encode();
+        List<SignatureHint> hints = new ArrayList<>();
+        verifier.proveValid(
+                List.of(ReferenceCurve.sign(secret, key, nonce, commitment, Hash.ZERO)), (hint, _) -> hints.add(hint));
+
+        SignedDigest forged = ReferenceCurve.sign(secret, key, nonce, negatedCommitment, Hash.ZERO);
+        assertThat(verifier.proveValid(List.of(withHint(forged, hints.getFirst()))))
+                .containsExactly(false);
+    }
+
     @Test
     void findsAnInvalidSignatureWithEveryWindowSize() {
-        List<SignedDigest> valid = Stream.generate(this::createValid).limit(VectorBatchVerifier.MAX_BATCH_SIZE).toList();
+        List<SignedDigest> valid = Stream.generate(this::createValid)
+                .limit(VectorBatchVerifier.MAX_BATCH_SIZE)
+                .toList();
         for (int size = valid.size(); size > 0; size = size * 3 / 4) {
             List<SignedDigest> entries = new ArrayList<>(valid.subList(0, size));
             int invalidIndex = random.nextInt(size);
             entries.set(invalidIndex, addToScalar(entries.get(invalidIndex), BigInteger.ONE));
             boolean[] proven = verifier.proveValid(entries);
             assertThat(proven[invalidIndex]).as("size %d", size).isFalse();
-            assertThat(IntStream.range(0, size).filter(index -> !proven[index]).count()).isLessThanOrEqualTo(VectorBatchVerifier.MAX_UNPROVEN_SIZE);
+            assertThat(IntStream.range(0, size).filter(index -> !proven[index]).count())
+                    .isLessThanOrEqualTo(VectorBatchVerifier.MAX_UNPROVEN_SIZE);
         }
     }
 

@@ -12,12 +12,12 @@ import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
-
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerkleTree;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.Signature;
+import org.signonce.protocol.crypto.SignatureHint;
 
 /**
  * A batch of payments of one shard. A payment may travel {@link #withoutProofs}: a guarantor that holds a record of each
@@ -64,9 +64,12 @@ public record VoteRequest(long routingVersion, List<Payment> payments) implement
     }
 
     private static Payment readPayment(ByteReader reader) {
-        if (reader.readBoolean()) {
-            return Payment.readFrom(reader);
-        }
+        Payment payment = reader.readBoolean() ? Payment.readFrom(reader) : readWithoutProofs(reader);
+        payment.signedSpend().setHint(reader.readOptional(SignatureHint::readFrom));
+        return payment;
+    }
+
+    private static Payment readWithoutProofs(ByteReader reader) {
         SignedSpend signedSpend = SignedSpend.readFrom(reader);
         ProvenLock[] locks = new ProvenLock[signedSpend.spend().inputs().size()];
         Arrays.setAll(locks, _ -> new ProvenLock(Lock.readFrom(reader), OMITTED_PROOF));
@@ -80,5 +83,6 @@ public record VoteRequest(long routingVersion, List<Payment> payments) implement
             writer.writeBoolean(false).write(payment.signedSpend());
             payment.locks().forEach(provenLock -> writer.write(provenLock.lock()));
         }
+        writer.writeOptional(payment.signedSpend().getHint());
     }
 }
