@@ -26,12 +26,12 @@ public final class GuarantorClient {
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
 
     private final Environment environment;
-    private final NetworkId networkId;
+    private final RecentTrees trees;
     private final Map<PublicKey, OperatorRouter> routers = new HashMap<>();
 
     public GuarantorClient(Environment environment, NetworkDirectory directory) {
         this.environment = environment;
-        this.networkId = directory.parameters().networkId();
+        this.trees = new RecentTrees(directory.parameters().networkId());
         directory.operators().forEach(this::addOperator);
     }
 
@@ -74,7 +74,7 @@ public final class GuarantorClient {
                     .toList();
             environment.execute(() -> callback.accept(outcomes));
         } else {
-            new VoteCall(environment, networkId, router, payments, timeout, callback).start();
+            new VoteCall(environment, trees, router, payments, timeout, callback).start();
         }
     }
 

@@ -27,7 +27,7 @@ final class VoteCall {
     private static final long FIRST_RETRY_DELAY_MILLIS = 10;
 
     private final Environment environment;
-    private final NetworkId networkId;
+    private final RecentTrees trees;
     private final OperatorRouter router;
     private final List<Payment> payments;
     private final long deadlineMillis;
@@ -35,13 +35,13 @@ final class VoteCall {
 
     VoteCall(
             Environment environment,
-            NetworkId networkId,
+            RecentTrees trees,
             OperatorRouter router,
             List<Payment> payments,
             Duration timeout,
             Consumer<List<VoteOutcome>> callback) {
         this.environment = environment;
-        this.networkId = networkId;
+        this.trees = trees;
         this.router = router;
         this.payments = List.copyOf(payments);
         this.deadlineMillis = environment.getMonotonicMillis() + timeout.toMillis();
@@ -90,7 +90,7 @@ final class VoteCall {
             router.update(response.routingTable());
         }
         List<Hash> spendIds = request.payments().stream().map(Payment::id).toList();
-        SignedRoot root = response.buildSignedRoot(networkId, router.getOperatorKey(), spendIds);
+        SignedRoot root = response.buildSignedRoot(trees::getOrBuildTree, router.getOperatorKey(), spendIds);
         List<VoteRefusal> refusals = response.refusals();
         List<VoteOutcome> outcomes = new ArrayList<>(indexes.size());
         List<Integer> retryIndexes = new ArrayList<>();

@@ -1,5 +1,6 @@
 package org.signonce.protocol.api.guarantor;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public record VoteResponse(
             List<Hash> spendIds,
             List<VoteRefusal> refusals,
             @Nullable RoutingTable routingTable) {
-        VoteTree tree = buildTree(networkId, spendIds, refusals);
+        VoteTree tree = buildTree(votedIds -> VoteTree.build(networkId, votedIds), spendIds, refusals);
         return new VoteResponse(
                 refusals,
                 tree == null ? null : SignedRoot.sign(tree, operatorKey).signature(),
@@ -57,11 +58,16 @@ public record VoteResponse(
 
     /** Rebuilds the signed root for a request of {@code spendIds}, unverified; null if this response has no vote. */
     public @Nullable SignedRoot buildSignedRoot(NetworkId networkId, PublicKey operator, List<Hash> spendIds) {
-        VoteTree tree = buildTree(networkId, spendIds, refusals);
+        return buildSignedRoot(votedIds -> VoteTree.build(networkId, votedIds), operator, spendIds);
+    }
+
+    /** The same, with the tree over the voted spends from {@code treeBuilder}. */
+    public @Nullable SignedRoot buildSignedRoot(Function<List<Hash>, VoteTree> treeBuilder, PublicKey operator, List<Hash> spendIds) {
+        VoteTree tree = buildTree(treeBuilder, spendIds, refusals);
         return tree == null || signature == null ? null : new SignedRoot(operator, tree, signature);
     }
 
-    private static @Nullable VoteTree buildTree(NetworkId networkId, List<Hash> spendIds, List<VoteRefusal> refusals) {
+    private static @Nullable VoteTree buildTree(Function<List<Hash>, VoteTree> treeBuilder, List<Hash> spendIds, List<VoteRefusal> refusals) {
         List<Hash> votedIds = new ArrayList<>(spendIds.size());
         int position = 0;
         for (int index = 0; index < spendIds.size(); index++) {
@@ -71,7 +77,7 @@ public record VoteResponse(
                 votedIds.add(spendIds.get(index));
             }
         }
-        return votedIds.isEmpty() ? null : VoteTree.build(networkId, votedIds);
+        return votedIds.isEmpty() ? null : treeBuilder.apply(votedIds);
     }
 
     @Override
