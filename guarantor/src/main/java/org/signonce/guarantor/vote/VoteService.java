@@ -205,6 +205,7 @@ public final class VoteService {
             refuseCandidates(pending, RefusalCode.UNAVAILABLE);
             return;
         }
+        store.getTable().prefetchLocks(pending.spends());
         long timeSeconds = LockStore.getTimeSeconds(environment);
         long minFallbackTimeMillis = store.getFloorMillis() + parameters.getSettlementMarginMillis();
         List<SpendRecord> spends = new ArrayList<>();
@@ -234,8 +235,8 @@ public final class VoteService {
 
     private @Nullable VoteRefusal findConflict(int index, SpendRecord spend) {
         for (SpendRecord.Range range : spend.ranges()) {
-            LockState state = store.getTable().findLock(range.lock());
-            if (state != null && state.conflictsWith(range.start(), range.end(), spend.spendId())) {
+            LockState state = store.getTable().findConflictingLock(range, spend.spendId());
+            if (state != null) {
                 return new VoteRefusal(
                         index, RefusalCode.CONFLICT, state.findOverlappingSpend(range.start(), range.end()));
             }

@@ -57,11 +57,7 @@ public record VoteResponse(
     }
 
     /** Rebuilds the signed root for a request of {@code spendIds}, unverified; null if this response has no vote. */
-    public @Nullable SignedRoot buildSignedRoot(NetworkId networkId, PublicKey operator, List<Hash> spendIds) {
-        return buildSignedRoot(votedIds -> VoteTree.build(networkId, votedIds), operator, spendIds);
-    }
-
-    /** The same, with the tree over the voted spends from {@code treeBuilder}. */
+    
     public @Nullable SignedRoot buildSignedRoot(Function<List<Hash>, VoteTree> treeBuilder, PublicKey operator, List<Hash> spendIds) {
         VoteTree tree = buildTree(treeBuilder, spendIds, refusals);
         return tree == null || signature == null ? null : new SignedRoot(operator, tree, signature);
