@@ -11,7 +11,6 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
 import org.signonce.protocol.api.ledger.OperatorRecord;
-import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;

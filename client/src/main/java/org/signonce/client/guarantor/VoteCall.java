@@ -15,7 +15,6 @@ import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;

@@ -76,7 +76,6 @@ public final class JvmOptions {
         } else {
             options.addAll(List.of(
                     "-XX:+UseG1GC",
-                    
                     "-Xms" + Math.min(256, heapMib) + "m",
                     "-XX:MaxGCPauseMillis=20",
                     "-XX:ParallelGCThreads=4",

@@ -17,11 +17,16 @@ import org.signonce.runtime.rpc.Endpoint;
 /**
  * Copies this gateway's records to its peers and sends them heartbeats.
  *
- * <p>A record goes to one peer. If it lacks two durable copies after a short delay, or that peer fails, it goes to the
+ * <p>A record goes to the nearest peer. If it lacks two durable copies after a short delay, or that peer fails, it goes to the
  * others too, so neither a slow peer nor a slow local disk delays it for long.
  */
 final class OutboxReplicator {
-    private static final Duration HEDGE_DELAY = Duration.ofMillis(25);
+    /** Added to the first peer's round trip. */
+    private static final long HEDGE_DELAY_MILLIS = 20;
+
+    /** Peers whose round trips differ by less keep their order of preference, which spreads the copies evenly. */
+    private static final long ROUND_TRIP_TOLERANCE_MILLIS = 4;
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     /** A peer that was too slow for a record is not the first choice for this long. */
     private static final long DEMOTION_MILLIS = 1_000;
@@ -36,6 +41,9 @@ final class OutboxReplicator {
         final Endpoint endpoint;
         boolean isReachable;
         long demotedUntilMillis = Long.MIN_VALUE;
+
+        /** Follows a faster heartbeat at once and a slower one by 1 ms, so that a pause does not count as distance. */
+        long roundTripMillis;
 
         Peer(Endpoint endpoint) {
             this.endpoint = endpoint;
@@ -65,15 +73,14 @@ final class OutboxReplicator {
     }
 
     void sendHeartbeat(Heartbeat heartbeat) {
+        long startMillis = environment.getMonotonicMillis();
         for (Peer peer : peers) {
-            environment
-                    .getNetwork()
-                    .call(
-                            peer.endpoint,
-                            heartbeatMethod,
-                            heartbeat,
-                            CALL_TIMEOUT,
-                            result -> recordResult(peer, result));
+            environment.getNetwork().call(peer.endpoint, heartbeatMethod, heartbeat, CALL_TIMEOUT, result -> {
+                if (recordResult(peer, result)) {
+                    peer.roundTripMillis =
+                            Math.min(peer.roundTripMillis + 1, environment.getMonotonicMillis() - startMillis);
+                }
+            });
         }
     }
 
@@ -94,10 +101,14 @@ final class OutboxReplicator {
 
     private Peer selectFirstPeer() {
         long nowMillis = environment.getMonotonicMillis();
+        long nearestMillis =
+                peers.stream().mapToLong(peer -> peer.roundTripMillis).min().orElseThrow();
         return Collections.min(
                 peers,
                 Comparator.comparing((Peer peer) -> !peer.isReachable)
-                        .thenComparingLong(peer -> Math.max(nowMillis, peer.demotedUntilMillis)));
+                        .thenComparingLong(peer -> Math.max(nowMillis, peer.demotedUntilMillis))
+                        .thenComparingLong(
+                                peer -> Math.max(nearestMillis + ROUND_TRIP_TOLERANCE_MILLIS, peer.roundTripMillis)));
     }
 
     /** The copies of one record. */
@@ -121,7 +132,7 @@ final class OutboxReplicator {
             }
             Peer firstPeer = selectFirstPeer();
             send(firstPeer);
-            hedgeTimer = environment.schedule(HEDGE_DELAY, () -> {
+            hedgeTimer = environment.schedule(Duration.ofMillis(firstPeer.roundTripMillis + HEDGE_DELAY_MILLIS), () -> {
                 firstPeer.demotedUntilMillis = environment.getMonotonicMillis() + DEMOTION_MILLIS;
                 sendToUnaskedPeers();
             });

@@ -34,9 +34,11 @@ public record ControllerConfig(
      * A split divides every gateway batch and so doubles the shard's messages and fsyncs. It pays only near the limit
      * of a primary, which grows with the cores until the event loop is saturated.
      */
-    private static final int DEFAULT_SPLIT_VOTES_PER_SECOND = 15_000 * Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final int DEFAULT_SPLIT_VOTES_PER_SECOND =
+            15_000 * Math.min(4, Runtime.getRuntime().availableProcessors());
 
-    public static final ControllerConfig DEFAULTS = new ControllerConfig(3, 250, 1_500, 16L << 20, 15_000, DEFAULT_SPLIT_VOTES_PER_SECOND, 8, false, List.of());
+    public static final ControllerConfig DEFAULTS =
+            new ControllerConfig(3, 250, 1_500, 16L << 20, 15_000, DEFAULT_SPLIT_VOTES_PER_SECOND, 8, false, List.of());
 
     public ControllerConfig {
         Arguments.requireInRange("replication_factor", replicationFactor, 1, ShardConfiguration.MAX_MEMBERS);

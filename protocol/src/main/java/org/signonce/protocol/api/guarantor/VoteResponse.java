@@ -1,8 +1,8 @@
 package org.signonce.protocol.api.guarantor;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.VoteTree;
@@ -57,13 +57,14 @@ public record VoteResponse(
     }
 
     /** Rebuilds the signed root for a request of {@code spendIds}, unverified; null if this response has no vote. */
-    
-    public @Nullable SignedRoot buildSignedRoot(Function<List<Hash>, VoteTree> treeBuilder, PublicKey operator, List<Hash> spendIds) {
+    public @Nullable SignedRoot buildSignedRoot(
+            Function<List<Hash>, VoteTree> treeBuilder, PublicKey operator, List<Hash> spendIds) {
         VoteTree tree = buildTree(treeBuilder, spendIds, refusals);
         return tree == null || signature == null ? null : new SignedRoot(operator, tree, signature);
     }
 
-    private static @Nullable VoteTree buildTree(Function<List<Hash>, VoteTree> treeBuilder, List<Hash> spendIds, List<VoteRefusal> refusals) {
+    private static @Nullable VoteTree buildTree(
+            Function<List<Hash>, VoteTree> treeBuilder, List<Hash> spendIds, List<VoteRefusal> refusals) {
         List<Hash> votedIds = new ArrayList<>(spendIds.size());
         int position = 0;
         for (int index = 0; index < spendIds.size(); index++) {
