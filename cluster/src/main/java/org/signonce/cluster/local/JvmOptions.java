@@ -26,6 +26,7 @@ public final class JvmOptions {
 
     private static final String USER_OPTIONS_VARIABLE = "SIGNONCE_NODE_JAVA_OPTS";
     private static final int SMALL_MACHINE_CORES = 4;
+    private static final long MIN_INITIAL_HEAP_MIB = 256;
     private static final long MIB = 1 << 20;
 
     private JvmOptions() {}
@@ -61,7 +62,8 @@ public final class JvmOptions {
                 .map(entry -> Path.of(entry).toAbsolutePath().toString());
     }
 
-    static List<String> createNodeOptions(Topology topology, Role role, int nodeCount) {
+    /** {@code reservedHeapMib} is the part of the heap that the node touches at its start, or 0. */
+    static List<String> createNodeOptions(Topology topology, Role role, int nodeCount, long reservedHeapMib) {
         List<String> options = new ArrayList<>(REQUIRED);
         // The heap limit is a ceiling, not a reservation: only a few nodes of a cluster ever approach it.
         long memoryMib =
@@ -76,20 +78,42 @@ public final class JvmOptions {
         } else {
             options.addAll(List.of(
                     "-XX:+UseG1GC",
-                    "-Xms" + Math.min(256, heapMib) + "m",
                     "-XX:MaxGCPauseMillis=20",
                     "-XX:ParallelGCThreads=4",
                     "-XX:ConcGCThreads=1",
                     "-XX:CICompilerCount=3"));
-            if (System.getProperty("os.name").equals("Linux")) {
-                // Lock tables are accessed at random, and a TLB miss is especially slow in a virtual machine.
-                options.add("-XX:+UseTransparentHugePages");
+            long initialMib = Math.min(
+                    heapMib,
+                    Math.clamp(
+                            memoryMib / 2 / nodeCount,
+                            MIN_INITIAL_HEAP_MIB,
+                            Math.max(MIN_INITIAL_HEAP_MIB, reservedHeapMib)));
+            options.add("-Xms" + initialMib + "m");
+            if (initialMib > MIN_INITIAL_HEAP_MIB) {
+                options.addAll(createPreTouchOptions(initialMib));
             }
         }
         String userOptions = Objects.requireNonNullElse(System.getenv(USER_OPTIONS_VARIABLE), "");
         Arrays.stream(userOptions.split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(options::add);
+        return options;
+    }
+
+    /** In a virtual machine, the first access to a page can stall a collection for hundreds of milliseconds. */
+    private static List<String> createPreTouchOptions(long initialMib) {
+        List<String> options = new ArrayList<>(List.of(
+                "-XX:+AlwaysPreTouch",
+                "-Xmn" + initialMib / 4 + "m",
+                // What survives one collection is a lock table, which should not be copied again.
+                "-XX:MaxTenuringThreshold=1",
+                // An expansion is touched inside the pause, so the heap grows only by the regions that it needs.
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1ExpandByPercentOfAvailable=0",
+                "-XX:MinHeapFreeRatio=0"));
+        if (System.getProperty("os.name").equals("Linux")) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
         return options;
     }
 }

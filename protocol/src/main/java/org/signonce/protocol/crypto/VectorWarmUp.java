@@ -1,5 +1,7 @@
 package org.signonce.protocol.crypto;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +42,13 @@ final class VectorWarmUp {
     }
 
     private static void measureUntilFaster() {
+        // Without the instruction, each fused multiply-add goes through BigDecimal and one round takes seconds.
+        if (ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("UseFMA")
+                .getValue()
+                .equals("false")) {
+            return;
+        }
         SigningKey key = SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]);
         SignedDigest signature = new SignedDigest(key.getPublicKey(), Hash.ZERO, key.sign(Hash.ZERO));
         List<SignedDigest> sample = Collections.nCopies(SAMPLE_SIZE, signature);

@@ -4,7 +4,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +52,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final RpcNetwork network;
     private final RpcServer server;
     private final Metrics metrics = new Metrics();
-    private final RandomGenerator random = new SecureRandom();
+    private final RandomGenerator random = new BufferedRandom();
     private final AtomicBoolean isTerminating = new AtomicBoolean();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Set<Runnable> pendingAborts = ConcurrentHashMap.newKeySet();
