@@ -26,7 +26,6 @@ import org.signonce.runtime.rpc.Endpoint;
 /** Serves {@code /livez}, {@code /readyz}, {@code /status} and {@code /metrics} over plain HTTP. */
 final class AdminServer implements AutoCloseable {
     private static final Duration EVENT_LOOP_TIMEOUT = Duration.ofSeconds(5);
-    private static final int THREAD_COUNT = 4;
     private static final String TEXT = "text/plain; charset=utf-8";
 
     private record Page(int statusCode, String contentType, String body) {
@@ -39,8 +38,10 @@ final class AdminServer implements AutoCloseable {
 
     private final ProductionEnvironment environment;
     private final HttpServer server;
-    private final ExecutorService threads = Executors.newFixedThreadPool(
-            THREAD_COUNT, Thread.ofPlatform().name("admin-", 0).daemon().factory());
+
+    /** The JDK's server reads a request on this executor without a timeout, so stalled clients could occupy a fixed pool. */
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
     private volatile @Nullable Node node;
     private volatile boolean stopping;
 
