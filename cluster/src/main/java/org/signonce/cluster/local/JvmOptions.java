@@ -110,6 +110,7 @@ public final class JvmOptions {
                 // An expansion is touched inside the pause, so the heap grows only by the regions that it needs.
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:G1ExpandByPercentOfAvailable=0",
+                "-XX:GCTimeRatio=1",
                 "-XX:MinHeapFreeRatio=0"));
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");

@@ -20,7 +20,10 @@ final class ArrivalProcess {
     /** The share of the warm-up after which the first phase's rate is reached. */
     private static final double RAMP_SHARE = 0.7;
 
-    private static final double MAX_RAMP_MS = 60_000;
+    private static final double MAX_RAMP_MS = 90_000;
+
+    /** Growth is geometric only until it meets a linear ramp, so the last doubling leaves the compilers time too. */
+    private static final double GEOMETRIC_SHARE = 0.5;
 
     private final TrafficSpec traffic;
     private final double rateShare;
@@ -74,8 +77,9 @@ final class ArrivalProcess {
         if (timeMs < 0) {
             double warmupMs = traffic.warmupSeconds() * 1_000.0;
             double rampMs = Math.min(MAX_RAMP_MS, warmupMs * RAMP_SHARE);
-            double remainingRamp = Math.clamp(1 - (warmupMs + timeMs) / rampMs, 0.0, 1.0);
-            return traffic.phases().getFirst().ratePerSecond() * Math.pow(INITIAL_WARMUP_SHARE, remainingRamp);
+            double progress = Math.clamp((warmupMs + timeMs) / rampMs, 0.0, 1.0);
+            double geometricShare = Math.pow(INITIAL_WARMUP_SHARE, 1 - progress / GEOMETRIC_SHARE);
+            return traffic.phases().getFirst().ratePerSecond() * Math.max(INITIAL_WARMUP_SHARE, Math.min(progress, geometricShare));
         }
         long phaseEndMs = 0;
         for (Phase phase : traffic.phases()) {
