@@ -97,7 +97,8 @@ public final class GatewayNode implements Node {
         AdmissionControl admission = new AdmissionControl(environment, config);
         Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, peers);
         Outbox completionOutbox = new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, peers);
-        CertificateStore certificates = new CertificateStore(directory, certificateOutbox, receiver.getTimeBound());
+        CertificateStore certificates =
+                new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound());
         SpendCompleter completer =
                 new SpendCompleter(environment, networkId, receiver, ledger, certificates, completionOutbox, admission);
         RecentReversals reversals = new RecentReversals();

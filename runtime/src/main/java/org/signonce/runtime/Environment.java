@@ -18,6 +18,8 @@ import org.signonce.runtime.storage.Storage;
  * halts the environment.
  */
 public interface Environment extends Executor {
+    int MIN_OFFLOADED_ITEMS = 200;
+
     /** Returns a clock that never decreases. Its origin is arbitrary and differs after a restart. */
     long getMonotonicNanos();
 
@@ -42,6 +44,18 @@ public interface Environment extends Executor {
      * bounds the number of outstanding calls.
      */
     <T> void offload(Supplier<T> work, Consumer<T> callback);
+
+    /**
+     * For {@code work} of about a microsecond for each of {@code itemCount} items. It is offloaded if that relieves the
+     * event loop of more than the two thread switches cost; otherwise it and {@code callback} run inside this call.
+     */
+    default <T> void offloadIfLarge(int itemCount, Supplier<T> work, Consumer<T> callback) {
+        if (itemCount >= MIN_OFFLOADED_ITEMS) {
+            offload(work, callback);
+        } else {
+            callback.accept(work.get());
+        }
+    }
 
     /** Returns the random source, which is cryptographically strong in production and seeded in simulation. */
     RandomGenerator getRandom();

@@ -7,7 +7,7 @@ import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
-/** The newest vote trees. Operators usually vote for the same list of spends, whose tree is then hashed once. */
+/** The newest vote trees. Operators usually vote for the same list of spends, whose tree is then hashed once. Thread-safe. */
 final class RecentTrees {
     private static final int CAPACITY = 16;
 
@@ -18,7 +18,7 @@ final class RecentTrees {
         this.networkId = networkId;
     }
 
-    VoteTree getOrBuildTree(List<Hash> spendIds) {
+    synchronized VoteTree getOrBuildTree(List<Hash> spendIds) {
         for (VoteTree tree : trees) {
             if (tree.hasLeaves(spendIds)) {
                 return tree;

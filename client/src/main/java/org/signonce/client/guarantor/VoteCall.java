@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedRoot;
@@ -18,6 +20,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** One call of {@link GuarantorClient#requestVotes}: splits the payments by shard and follows redirects. */
@@ -70,11 +73,26 @@ final class VoteCall {
         List<Payment> batch = indexes.stream().map(payments::get).toList();
         VoteRequest request =
                 new VoteRequest(router.getVersion(), router.getKnownLocks().omitKnownProofs(batch));
+        environment.offloadIfLarge(
+                batch.size(),
+                () -> EncodedRequest.of(GuarantorMethods.VOTE, request),
+                encoded -> call(endpoint, request, encoded, indexes, attempt));
+    }
+
+    private void call(
+            Endpoint endpoint,
+            VoteRequest request,
+            EncodedRequest<VoteResponse> encoded,
+            List<Integer> indexes,
+            int attempt) {
         Duration timeout = Duration.ofMillis(Math.max(1, deadlineMillis - environment.getMonotonicMillis()));
-        environment.getNetwork().call(endpoint, GuarantorMethods.VOTE, request, timeout, result -> {
+        environment.getNetwork().call(endpoint, encoded, timeout, result -> {
             switch (result) {
-                case CallResult.Success<VoteResponse> success ->
-                    handleResponse(request, success.value(), indexes, attempt);
+                case CallResult.Success<VoteResponse>(VoteResponse response) ->
+                    environment.offloadIfLarge(
+                            indexes.size(),
+                            () -> buildRoot(request, response),
+                            root -> handleResponse(request, response, root.orElse(null), indexes, attempt));
                 case CallResult.Failure<VoteResponse> failure -> {
                     router.refresh();
                     boolean overloaded = failure.code() == ErrorCode.OVERLOADED;
@@ -84,12 +102,20 @@ final class VoteCall {
         });
     }
 
-    private void handleResponse(VoteRequest request, VoteResponse response, List<Integer> indexes, int attempt) {
+    /** Also verifies the signature. The root keeps the result for the caller, who must still ask for it. */
+    private Optional<SignedRoot> buildRoot(VoteRequest request, VoteResponse response) {
+        List<Hash> spendIds = request.payments().stream().map(Payment::id).toList();
+        Optional<SignedRoot> root =
+                Optional.ofNullable(response.buildSignedRoot(trees::getOrBuildTree, router.getOperatorKey(), spendIds));
+        root.ifPresent(SignedRoot::verify);
+        return root;
+    }
+
+    private void handleResponse(
+            VoteRequest request, VoteResponse response, @Nullable SignedRoot root, List<Integer> indexes, int attempt) {
         if (response.routingTable() != null) {
             router.update(response.routingTable());
         }
-        List<Hash> spendIds = request.payments().stream().map(Payment::id).toList();
-        SignedRoot root = response.buildSignedRoot(trees::getOrBuildTree, router.getOperatorKey(), spendIds);
         List<VoteRefusal> refusals = response.refusals();
         List<VoteOutcome> outcomes = new ArrayList<>(indexes.size());
         List<Integer> retryIndexes = new ArrayList<>();

@@ -71,7 +71,7 @@ public final class Receiver {
                 guarantors,
                 new OperatorSelector(environment, options),
                 registry,
-                new VoteReporter(directory, watchtowers),
+                new VoteReporter(environment, directory, watchtowers),
                 metrics.getCounter("signonce_receiver_requested_votes_total", "Votes requested from operators."),
                 metrics.getCounter("signonce_receiver_invalid_votes_total", "Votes with an invalid signature."),
                 metrics.getCounter("signonce_receiver_hedged_rounds_total", "Batches that outlasted the hedge delay."));

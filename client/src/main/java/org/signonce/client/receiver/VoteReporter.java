@@ -7,14 +7,17 @@ import java.util.TreeMap;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 
 /** Streams every verified vote to the watchtowers of its spend's owner. */
 final class VoteReporter {
+    private final Environment environment;
     private final NetworkDirectory directory;
     private final WatchtowerClient watchtowers;
 
-    VoteReporter(NetworkDirectory directory, WatchtowerClient watchtowers) {
+    VoteReporter(Environment environment, NetworkDirectory directory, WatchtowerClient watchtowers) {
+        this.environment = environment;
         this.directory = directory;
         this.watchtowers = watchtowers;
     }
@@ -40,7 +43,10 @@ final class VoteReporter {
                 request.isConflictReported |= isConflict;
             }
         }
-        votesByGroup.forEach((group, votes) -> watchtowers.reportVotes(group, new CertificateBundle(votes).encode()));
+        votesByGroup.forEach((group, votes) -> environment.offloadIfLarge(
+                votes.size(),
+                () -> new CertificateBundle(votes).encode(),
+                bundle -> watchtowers.reportVotes(group, bundle)));
         conflictsByGroup.forEach(
                 (group, votes) -> watchtowers.reportConflicts(group, new CertificateBundle(votes).encode()));
     }

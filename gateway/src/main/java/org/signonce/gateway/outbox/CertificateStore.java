@@ -10,15 +10,19 @@ import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 
 /** Writes certificates to the certificate outbox, as one bundle per ledger partition. */
 public final class CertificateStore {
+    private final Environment environment;
     private final NetworkDirectory directory;
     private final Outbox outbox;
     private final LedgerTimeBound timeBound;
 
-    public CertificateStore(NetworkDirectory directory, Outbox outbox, LedgerTimeBound timeBound) {
+    public CertificateStore(
+            Environment environment, NetworkDirectory directory, Outbox outbox, LedgerTimeBound timeBound) {
+        this.environment = environment;
         this.directory = directory;
         this.outbox = outbox;
         this.timeBound = timeBound;
@@ -43,11 +47,11 @@ public final class CertificateStore {
             for (T request : bundled) {
                 certificates.add(Objects.requireNonNull(request.getCertificate()));
             }
-            outbox.append(
-                    partition,
-                    getTimeBoundMillis(),
-                    new CertificateBundle(certificates).encode(),
-                    isDurable -> callback.accept(bundled, isDurable));
+            environment.offloadIfLarge(
+                    certificates.size(),
+                    () -> new CertificateBundle(certificates).encode(),
+                    bundle -> outbox.append(
+                            partition, getTimeBoundMillis(), bundle, isDurable -> callback.accept(bundled, isDurable)));
         });
     }
 
