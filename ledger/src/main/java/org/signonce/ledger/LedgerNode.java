@@ -97,11 +97,12 @@ public final class LedgerNode implements Node {
                 config.snapshotIntervalBytes());
         partition = started;
         SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());
-        new SubmissionService(environment, started, submissions).register();
+        SubmissionService submissionService = new SubmissionService(environment, started, submissions);
+        submissionService.register();
         new QueryService(environment, started, submissions).register();
         long claimWindowMillis =
                 config.resolveClaimWindowMillis(routing.directory().parameters());
-        new BatchParticipant(environment, started, submissions, claimWindowMillis).register();
+        new BatchParticipant(environment, started, submissionService, claimWindowMillis).register();
         LedgerMetrics.registerGauges(environment.getMetrics(), started, submissions);
         started.recover(() -> {
             if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {

@@ -3,6 +3,7 @@ package org.signonce.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +96,27 @@ class ReclaimTest {
 
         assertThat(decision).isEqualTo(new Decision(Outcome.SETTLED, FALLBACK_HEIGHT));
         assertThat(ledger.getBalance(owner)).isEqualTo(25_000 - 3);
+    }
+
+    /** Bundles arrive every 10 ms, so some are waiting for their group to fill when the batch closes. */
+    @Test
+    void certificateThatWaitsForItsGroupPrecedesTheReclaim() {
+        OwnedLock lock = ledger.fundLocks(List.of(owner), 1000, FALLBACK_HEIGHT).getFirst();
+        reclaim(lock);
+        ledger.awaitConfirmed(FALLBACK_HEIGHT - 1);
+        long closeMillis = ledger.parameters.getBatchTimeMillis(FALLBACK_HEIGHT);
+        ledger.simulation.runFor(Duration.ofMillis(closeMillis - 40 - ledger.simulation.getWallMillis()));
+        List<Decision> decisions = new ArrayList<>();
+
+        for (int offset = 0; offset < 3; offset++) {
+            ledger.client.submitCertificates(
+                    List.of(ledger.certify(ledger.createSpend(lock, offset, 1, merchant))),
+                    result -> decisions.addAll(result.getOrThrow()));
+            ledger.simulation.runFor(Duration.ofMillis(10));
+        }
+        ledger.awaitConfirmed(FALLBACK_HEIGHT + 1);
+
+        assertThat(decisions).hasSize(3).containsOnly(new Decision(Outcome.SETTLED, FALLBACK_HEIGHT));
     }
 
     private Decision reclaim(OwnedLock lock) {

@@ -20,7 +20,7 @@ public final class BatchParticipant {
 
     private final Environment environment;
     private final Partition partition;
-    private final SubmissionQueue submissions;
+    private final SubmissionService submissions;
     private final long claimWindowMillis;
 
     /** The newest request of each kind that waits for work in progress; the coordinator has given up on earlier ones. */
@@ -30,7 +30,7 @@ public final class BatchParticipant {
     private int unfinishedSourceCount;
 
     public BatchParticipant(
-            Environment environment, Partition partition, SubmissionQueue submissions, long claimWindowMillis) {
+            Environment environment, Partition partition, SubmissionService submissions, long claimWindowMillis) {
         this.environment = environment;
         this.partition = partition;
         this.submissions = submissions;
@@ -62,7 +62,7 @@ public final class BatchParticipant {
             closeResponder = responder;
         } else {
             closeResponder = responder;
-            submissions.reserveTurn().accept(() -> runReclaimsAndClose(height));
+            submissions.runAfterArrivals(() -> runReclaimsAndClose(height));
         }
     }
 

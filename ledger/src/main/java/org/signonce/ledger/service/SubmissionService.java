@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.Command;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.Decision;
@@ -34,15 +33,13 @@ import org.signonce.runtime.rpc.Responder;
  */
 public final class SubmissionService {
     /** A group closes this long after the previous one, so the first bundle after a pause does not wait. */
-    private static final Duration GROUP_INTERVAL = Duration.ofMillis(10);
+    private static final Duration GROUP_INTERVAL = Duration.ofMillis(50);
 
-    /** A group closes early at this size, about 500 certificates, which bounds the time that one worker needs. */
-    private static final int GROUP_BYTES = 100_000;
+    /** A group closes early at this size, about 2,000 certificates, which bounds the time that one worker needs. */
+    private static final int GROUP_BYTES = 400_000;
 
     /** @param release frees the submission's share of the backlog */
     private record Submission(byte[] bytes, Responder<Receipt> responder, Runnable release, long arrivalNanos) {}
-
-    private record Group(Consumer<Runnable> turn, List<Submission> submissions) {}
 
     private final Environment environment;
     private final Partition partition;
@@ -52,7 +49,7 @@ public final class SubmissionService {
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
     private final Counter overloadCounter;
     private final Histogram receiptLatency;
-    private @Nullable Group openGroup;
+    private List<Submission> openGroup = new ArrayList<>();
     private Cancellable groupTimer = () -> {};
     private int openGroupBytes;
     private long lastGroupNanos;
@@ -109,30 +106,36 @@ public final class SubmissionService {
                 queue.reserveTurn());
     }
 
-    private void addToGroup(Submission submission) {
-        Group group = openGroup;
-        if (group == null) {
-            Group opened = new Group(queue.reserveTurn(), new ArrayList<>());
-            long delayNanos = lastGroupNanos + GROUP_INTERVAL.toNanos() - environment.getMonotonicNanos();
-            groupTimer = environment.schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> closeGroup(opened));
-            openGroup = opened;
-            openGroupBytes = 0;
-            group = opened;
+    /** Runs {@code action} once every submission that has arrived so far is applied. */
+    void runAfterArrivals(Runnable action) {
+        if (!openGroup.isEmpty()) {
+            closeGroup();
         }
-        group.submissions().add(submission);
+        queue.reserveTurn().accept(action);
+    }
+
+    private void addToGroup(Submission submission) {
+        if (openGroup.isEmpty()) {
+            long delayNanos = lastGroupNanos + GROUP_INTERVAL.toNanos() - environment.getMonotonicNanos();
+            groupTimer = environment.schedule(Duration.ofNanos(Math.max(0, delayNanos)), this::closeGroup);
+        }
+        openGroup.add(submission);
         openGroupBytes += submission.bytes().length;
         if (openGroupBytes >= GROUP_BYTES) {
-            groupTimer.cancel();
-            closeGroup(group);
+            closeGroup();
         }
     }
 
-    private void closeGroup(Group group) {
-        openGroup = null;
+    /** A group takes its turn only now, so that operations and evidence do not wait for it to fill. */
+    private void closeGroup() {
+        List<Submission> group = openGroup;
+        groupTimer.cancel();
+        openGroup = new ArrayList<>();
+        openGroupBytes = 0;
         lastGroupNanos = environment.getMonotonicNanos();
         Map<Integer, Committee> committeesById =
                 partition.getView().getRegistry().getCommitteesById();
-        environment.offload(() -> verifyGroup(group.submissions(), committeesById), group.turn());
+        environment.offload(() -> verifyGroup(group, committeesById), queue.reserveTurn());
     }
 
     /** Runs on a worker thread, and returns what the event loop has to do. */

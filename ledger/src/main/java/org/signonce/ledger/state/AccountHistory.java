@@ -1,12 +1,14 @@
 package org.signonce.ledger.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
@@ -64,7 +66,21 @@ final class AccountHistory {
         rowsByKey = new RowIndex(hashSeed);
     }
 
-    void add(PublicKey account, long height, AccountMovement movement) {
+    /** Loads the row of each spend's payee into the CPU cache. */
+    void prefetchPayees(List<SignedSpend> spends) {
+        long[] keyHashes = new long[spends.size()];
+        Arrays.setAll(
+                keyHashes,
+                index -> spends.get(index).spend().payee().key().point().word0());
+        table.prefetchRows(rowsByKey.findCandidates(keyHashes));
+    }
+
+    PublicKey getAccount(int row) {
+        return new PublicKey(table.getHash(row, KEY));
+    }
+
+    /** Returns the account's row, which never changes. */
+    int add(PublicKey account, long height, AccountMovement movement) {
         int row = findRow(account);
         if (row == RowIndex.NO_ROW) {
             row = rowCount++;
@@ -73,7 +89,7 @@ final class AccountHistory {
         }
         scratch.reset().writeVarint(table.get(row, POINTER)).write(new MovementPage.Entry(height, movement));
         long index = table.get(row, INDEX) + 1;
-        table.set(row, POINTER, history.append(scratch.toByteArray()));
+        table.set(row, POINTER, history.append(scratch));
         table.set(row, INDEX, index);
         table.set(row, NET_AMOUNT, table.get(row, NET_AMOUNT) + movement.getSignedAmount());
 
@@ -84,6 +100,7 @@ final class AccountHistory {
                 table.set(row, FIRST_CHECKPOINT + level, pointer);
             }
         }
+        return row;
     }
 
     MovementPage getMovements(MovementQuery query) {
@@ -123,9 +140,7 @@ final class AccountHistory {
     /** Requires that the table is restored, and rebuilds the index from it. */
     void restore(ByteReader reader) {
         rowCount = SnapshotParts.readInt(reader);
-        for (int row = 0; row < rowCount; row++) {
-            rowsByKey.add(table.get(row, KEY), row);
-        }
+        rowsByKey.addAll(rowCount, _ -> true, row -> table.get(row, KEY));
     }
 
     /** Returns the oldest checkpoint above the query's upper bounds, or the current row if there is none. */

@@ -88,9 +88,9 @@ final class Accounts {
     void restore(ByteReader reader) {
         rowCount = SnapshotParts.readInt(reader);
         for (int row = 0; row < rowCount; row++) {
-            rowsByKey.add(table.get(row, KEY), row);
             balanceTotal += table.get(row, BALANCE);
         }
+        rowsByKey.addAll(rowCount, _ -> true, row -> table.get(row, KEY));
         SnapshotParts.readEach(reader, () -> addDebt((Credit.RefundRequest) Credit.readFrom(reader)));
     }
 

@@ -160,8 +160,7 @@ public final class BatchArchive {
         ByteWriter blockList = new ByteWriter();
         SnapshotParts.writePointers(blockList, blockPointers);
         ByteWriter blob = new ByteWriter().write(header).writeList(summaries).writeList(leafPages);
-        batchPointers.add(history.append(
-                blob.writeVarint(history.append(blockList.toByteArray())).toByteArray()));
+        batchPointers.add(history.append(blob.writeVarint(history.append(blockList))));
         lastHeaderHash = header.computeHash(parameters.networkId());
     }
 

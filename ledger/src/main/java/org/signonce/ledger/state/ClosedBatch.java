@@ -87,14 +87,17 @@ public final class ClosedBatch {
                 totals.netSent() - value);
     }
 
-    /** Adds a new lock to the Merkle tree and returns its leaf index. */
-    int addLeaf(LockLeaf leaf) {
+    /** Returns the number of new locks so far, which is the leaf index of the next one. */
+    int getLockCount() {
+        return lockCount;
+    }
+
+    void addLeaf(LockLeaf leaf) {
         pendingLeaves.add(leaf);
         if (pendingLeaves.size() == LockIdPage.MAX_LOCK_IDS) {
             flushLeaves();
         }
         lockCount = Math.incrementExact(lockCount);
-        return lockCount - 1;
     }
 
     void finish() {
@@ -115,8 +118,7 @@ public final class ClosedBatch {
 
     private void flushLeaves() {
         if (!pendingLeaves.isEmpty()) {
-            long pointer =
-                    history.append(new ByteWriter().writeList(pendingLeaves).toByteArray());
+            long pointer = history.append(new ByteWriter().writeList(pendingLeaves));
             leafPages.add(new BatchArchive.LeafPage(
                     pointer, LockLeaf.buildTree(networkId, pendingLeaves).getRoot()));
             pendingLeaves.clear();

@@ -1,6 +1,7 @@
 package org.signonce.ledger.state;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
@@ -11,6 +12,7 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.api.ledger.LockReference;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -79,7 +81,18 @@ final class LockTable {
         return unspentTotal;
     }
 
-    void add(Hash lockId, Lock lock, long createdHeight, int leafIndex) {
+    /** Adds new locks, whose leaves are consecutive from {@code firstLeafIndex} on. */
+    void addAll(List<Hash> lockIds, List<Lock> locks, long createdHeight, int firstLeafIndex) {
+        // The first lookup loads the slots into which the IDs are inserted.
+        rowsById.findCandidates(lockIds.stream().mapToLong(Hash::word0).toArray());
+        definitions.prefetchRows(firstRowsByOwner.findCandidates(
+                locks.stream().mapToLong(lock -> lock.owner().point().word0()).toArray()));
+        for (int index = 0; index < locks.size(); index++) {
+            add(lockIds.get(index), locks.get(index), createdHeight, firstLeafIndex + index);
+        }
+    }
+
+    private void add(Hash lockId, Lock lock, long createdHeight, int leafIndex) {
         int row = firstFreeRow;
         if (row == RowIndex.NO_ROW) {
             row = rowCount++;
@@ -96,6 +109,17 @@ final class LockTable {
         linkToOwner(row, lock.owner());
         liveCount++;
         unspentTotal += lock.amount();
+    }
+
+    /** Loads the first lock of each spend into the CPU cache. */
+    void prefetchLocks(List<SignedSpend> spends) {
+        long[] keyHashes = new long[spends.size()];
+        Arrays.setAll(
+                keyHashes,
+                index -> spends.get(index).spend().inputs().getFirst().lockId().word0());
+        int[] rows = rowsById.findCandidates(keyHashes);
+        definitions.prefetchRows(rows);
+        states.prefetchRows(rows);
     }
 
     /** Returns the live or closed lock with this ID, or null. */
@@ -239,12 +263,13 @@ final class LockTable {
             if (hasFlag(row, LIVE)) {
                 liveCount++;
                 queuedReclaimCount += isReclaimQueued(row) ? 1 : 0;
-                rowsById.add(definitions.get(row, ID), row);
-                if (getPreviousRow(row) == RowIndex.NO_ROW) {
-                    firstRowsByOwner.add(definitions.get(row, OWNER), row);
-                }
             }
         }
+        rowsById.addAll(rowCount, row -> hasFlag(row, LIVE), row -> definitions.get(row, ID));
+        firstRowsByOwner.addAll(
+                rowCount,
+                row -> hasFlag(row, LIVE) && getPreviousRow(row) == RowIndex.NO_ROW,
+                row -> definitions.get(row, OWNER));
     }
 
     private SpentCoins getSpentCoins(int row) {

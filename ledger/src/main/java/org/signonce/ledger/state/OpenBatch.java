@@ -1,7 +1,7 @@
 package org.signonce.ledger.state;
 
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerRouting;
@@ -40,7 +40,9 @@ final class OpenBatch {
     private final AccountHistory accountHistory;
     private final ByteWriter scratch = new ByteWriter();
     private final ByteWriter pendingEntries = new ByteWriter();
-    private final Object2LongLinkedOpenHashMap<PublicKey> pendingAccountCredits = new Object2LongLinkedOpenHashMap<>();
+    /** By the row of the account in {@link #accountHistory}. */
+    private final Int2LongLinkedOpenHashMap pendingAccountCredits = new Int2LongLinkedOpenHashMap();
+
     private final List<ByteWriter> pendingPages;
     private List<LongArrayList> pagePointersByTarget;
     private EntrySection section;
@@ -106,8 +108,7 @@ final class OpenBatch {
     }
 
     void creditAccount(PublicKey account, AccountMovement movement) {
-        recordMovement(account, movement);
-        pendingAccountCredits.addTo(account, movement.amount());
+        pendingAccountCredits.addTo(accountHistory.add(account, height, movement), movement.amount());
         if (pendingAccountCredits.size() >= MAX_PENDING_ACCOUNTS) {
             flushAccountCredits();
         }
@@ -165,18 +166,17 @@ final class OpenBatch {
     }
 
     private void flushAccountCredits() {
-        pendingAccountCredits
-                .object2LongEntrySet()
-                .fastForEach(entry -> send(
-                        routing.getAccountPartition(entry.getKey()),
-                        new Credit.ToAccount(entry.getKey(), entry.getLongValue())));
+        pendingAccountCredits.int2LongEntrySet().fastForEach(entry -> {
+            PublicKey account = accountHistory.getAccount(entry.getIntKey());
+            send(routing.getAccountPartition(account), new Credit.ToAccount(account, entry.getLongValue()));
+        });
         pendingAccountCredits.clear();
     }
 
     private void flushPage(int target) {
         ByteWriter page = pendingPages.get(target);
         if (page.size() > 0) {
-            pagePointersByTarget.get(target).add(history.append(page.toByteArray()));
+            pagePointersByTarget.get(target).add(history.append(page));
             page.reset();
         }
     }

@@ -1,6 +1,7 @@
 package org.signonce.ledger.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
@@ -82,7 +83,11 @@ public final class PartitionState {
         long initialHistoryBytes = history.getSizeBytes();
         int initialReclaimCount = data.locks().getQueuedReclaimCount();
         List<Decision> decisions = switch (command) {
-            case Command.SettleCertificates certificates -> settlement.settle(certificates, logPosition);
+            case Command.SettleCertificates certificates -> {
+                data.locks().prefetchLocks(certificates.spends());
+                data.accountHistory().prefetchPayees(certificates.spends());
+                yield settlement.settle(certificates, logPosition);
+            }
             case Command.RunOperations run ->
                 run.operations().stream().map(operationRunner::run).toList();
             case Command.RecordEvidence(Evidence evidence) ->
@@ -170,25 +175,30 @@ public final class PartitionState {
         ClosedBatch batch = getClosedBatch();
         batch.recordPage(page, logPosition);
         ByteReader reader = new ByteReader(parameters.networkId(), page.entries());
+        List<Lock> newLocks = new ArrayList<>();
         while (reader.getRemaining() > 0) {
             // The length prefix serves readers of the export; credits are self-delimiting.
             reader.readVarint();
             Credit credit = Credit.readFrom(reader);
             batch.addToTotals(credit);
             data.batch().recordReceived(credit);
-            applyCredit(credit, batch);
+            applyCredit(credit, newLocks);
+        }
+        List<Hash> lockIds = newLocks.stream()
+                .map(lock -> lock.computeId(parameters.networkId()))
+                .toList();
+        data.locks().addAll(lockIds, newLocks, getClosedHeight(), batch.getLockCount());
+        for (int index = 0; index < lockIds.size(); index++) {
+            batch.addLeaf(new LockLeaf(lockIds.get(index), newLocks.get(index).fundingId()));
         }
     }
 
-    private void applyCredit(Credit credit, ClosedBatch batch) {
+    /** Leaves a new lock in {@code newLocks}, because a page of them is added faster together. */
+    private void applyCredit(Credit credit, List<Lock> newLocks) {
         switch (credit) {
             case Credit.ToAccount(PublicKey account, long amount) ->
                 data.accounts().credit(account, amount);
-            case Credit.NewLock(Lock lock) -> {
-                Hash lockId = lock.computeId(parameters.networkId());
-                data.locks()
-                        .add(lockId, lock, getClosedHeight(), batch.addLeaf(new LockLeaf(lockId, lock.fundingId())));
-            }
+            case Credit.NewLock(Lock lock) -> newLocks.add(lock);
             case Credit.ToBond(PublicKey operator, long amount) -> data.bonds().add(operator, amount);
             case Credit.RefundRequest request -> data.accounts().addDebt(request);
             case Credit.Claim claim -> data.bonds().addClaim(claim, parameters.getBatchTimeMillis(getClosedHeight()));

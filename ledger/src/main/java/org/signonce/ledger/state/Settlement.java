@@ -97,7 +97,7 @@ final class Settlement {
         if (!conflicts.isEmpty()) {
             decision = batch.decide(recordEquivocation(arrival, conflicts, note));
             spends.putNote(spend, inputLocks.getFirst(), new SpendNote(decision, note.reversal(), 0));
-        } else if (inputLocks.stream().allMatch(LockEntry::isLive)) {
+        } else if (areAllLive(inputLocks)) {
             decision = batch.decide(creditPayee(spend, note));
             spends.recordSettlement(spend, inputLocks, decision, arrival.logPosition(), arrival.index());
         } else {
@@ -107,6 +107,15 @@ final class Settlement {
         outcomeIds[arrival.index()] = (byte) decision.outcome().getId();
         batch.addEntry(Entries.encodeSpend(decision.outcome(), arrival.command().voterMasks()[arrival.index()], spend));
         return decision;
+    }
+
+    private static boolean areAllLive(List<LockEntry> locks) {
+        for (LockEntry lock : locks) {
+            if (!lock.isLive()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private Outcome creditPayee(Spend spend, SpendNote note) {

@@ -72,7 +72,7 @@ final class SpendBook {
                 }
             }
         }
-        return List.copyOf(recordsBySpendId.values());
+        return recordsBySpendId.isEmpty() ? List.of() : List.copyOf(recordsBySpendId.values());
     }
 
     /** Consumes the inputs, all of which are unspent ranges of live locks. */

@@ -143,8 +143,8 @@ final class SpendHistory {
     /** Returns the leaf with {@code range} added, or its two halves if it was full. */
     private List<Subtree> addToLeaf(Subtree leaf, SpentRange range) {
         if (leaf.rangeCount() < LEAF_CAPACITY) {
-            long pointer = history.append(
-                    scratch.reset().writeVarint(leaf.pointer()).write(range).toByteArray());
+            long pointer =
+                    history.append(scratch.reset().writeVarint(leaf.pointer()).write(range));
             return List.of(new Subtree(leaf.start(), pointer, leaf.rangeCount() + 1));
         }
         List<SpentRange> ranges = new ArrayList<>(List.of(range));
@@ -211,13 +211,11 @@ final class SpendHistory {
     private Subtree writeLeaf(long start, List<SpentRange> ranges) {
         scratch.reset().writeVarint(HistoryFile.NULL_POINTER);
         ranges.forEach(scratch::write);
-        return new Subtree(start, history.append(scratch.toByteArray()), ranges.size());
+        return new Subtree(start, history.append(scratch), ranges.size());
     }
 
     private Subtree writeNode(List<Subtree> children) {
         return new Subtree(
-                children.getFirst().start(),
-                history.append(scratch.reset().writeList(children).toByteArray()),
-                Subtree.INNER);
+                children.getFirst().start(), history.append(scratch.reset().writeList(children)), Subtree.INNER);
     }
 }

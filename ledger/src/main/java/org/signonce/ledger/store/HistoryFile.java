@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.IoQueue;
@@ -67,14 +68,23 @@ public final class HistoryFile {
 
     /** Appends {@code blob} and returns its pointer. */
     public long append(byte[] blob) {
+        return append(blob, blob.length);
+    }
+
+    /** Appends the content of {@code blob} and returns its pointer. */
+    public long append(ByteWriter blob) {
+        return append(blob.getBuffer(), blob.size());
+    }
+
+    private long append(byte[] blob, int length) {
         long pointer = getSizeBytes() + 1;
-        int framedBytes = HEADER_BYTES + blob.length;
+        int framedBytes = HEADER_BYTES + length;
         if (framedBytes > buffer.remaining()) {
             flush(buffer);
         }
         boolean isOversized = framedBytes > BUFFER_BYTES;
         ByteBuffer target = isOversized ? ByteBuffer.allocate(framedBytes) : buffer;
-        target.putInt(blob.length).putInt(computeChecksum(blob)).put(blob);
+        target.putInt(length).putInt(computeChecksum(blob, length)).put(blob, 0, length);
         if (isOversized) {
             flush(target);
         }
@@ -93,7 +103,7 @@ public final class HistoryFile {
             byte[] blob = length <= READ_AHEAD_BYTES - HEADER_BYTES
                     ? Arrays.copyOfRange(head.array(), HEADER_BYTES, HEADER_BYTES + length)
                     : readBytes(offset + HEADER_BYTES, length);
-            if (computeChecksum(blob) == head.getInt(Integer.BYTES)) {
+            if (computeChecksum(blob, length) == head.getInt(Integer.BYTES)) {
                 return blob;
             }
         }
@@ -137,9 +147,9 @@ public final class HistoryFile {
         return target.array();
     }
 
-    private static int computeChecksum(byte[] blob) {
+    private static int computeChecksum(byte[] blob, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(blob);
+        checksum.update(blob, 0, length);
         // The complement makes a zero-filled region fail the check.
         return ~(int) checksum.getValue();
     }

@@ -54,7 +54,7 @@ public final class HistoryIndex {
                 .writeByte(kind.id)
                 .write(key)
                 .write(value);
-        long pointer = history.append(blob.toByteArray());
+        long pointer = history.append(blob);
         buckets.set(getBucketIndex(hash), 0, (bucket & ~POINTER_MASK) | getFilterBit(hash) | pointer);
     }
 

@@ -21,6 +21,10 @@ public final class LongTable {
     private final List<long[]> chunks = new ArrayList<>();
     private final BitSet exclusiveChunks = new BitSet();
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchChecksum;
+
     public LongTable(int columnCount) {
         this.columnCount = columnCount;
     }
@@ -29,6 +33,17 @@ public final class LongTable {
         int chunkIndex = row >>> CHUNK_ROW_BITS;
         long[] chunk = chunkIndex < chunks.size() ? chunks.get(chunkIndex) : ZERO_CHUNK;
         return chunk.length == 0 ? 0 : chunk[(row & CHUNK_ROW_MASK) * columnCount + column];
+    }
+
+    /** Loads {@code rows}, of which negative ones are skipped, into the CPU cache with overlapping misses. */
+    public void prefetchRows(int[] rows) {
+        long checksum = 0;
+        for (int row : rows) {
+            if (row >= 0) {
+                checksum += get(row, 0) + get(row, columnCount / 2) + get(row, columnCount - 1);
+            }
+        }
+        prefetchChecksum = checksum;
     }
 
     public void set(int row, int column, long value) {

@@ -2,6 +2,7 @@ package org.signonce.ledger.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /**
  * A hash index from a 64-bit key hash to a row number, with linear probing. The keys stay in the rows, so the caller
@@ -12,6 +13,7 @@ public final class RowIndex {
 
     private static final int SEGMENT_BITS = 9;
     private static final int INITIAL_SEGMENT_SLOTS = 4;
+    private static final int BULK_RUN_COUNT = 2;
 
     /** A slot holds 32 bits of the mixed hash above {@code row + 1}; 0 marks an empty slot. */
     private final long[][] segments = new long[1 << SEGMENT_BITS][INITIAL_SEGMENT_SLOTS];
@@ -37,19 +39,51 @@ public final class RowIndex {
         return NO_ROW;
     }
 
+    /**
+     * Returns, for each hash, the row that {@link #find} would compare first, or {@link #NO_ROW}. Unlike those of a
+     * series of lookups, its cache misses overlap.
+     */
+    public int[] findCandidates(long[] keyHashes) {
+        int[] rows = new int[keyHashes.length];
+        for (int index = 0; index < rows.length; index++) {
+            long hash = mix(keyHashes[index]);
+            long[] slots = segments[getSegment(hash)];
+            rows[index] = getRow(slots[(int) hash & (slots.length - 1)]);
+        }
+        for (int index = 0; index < rows.length; index++) {
+            if (rows[index] != NO_ROW) {
+                rows[index] = find(keyHashes[index], _ -> true);
+            }
+        }
+        return rows;
+    }
+
     public void add(long keyHash, int row) {
         long hash = mix(keyHash);
         int segment = getSegment(hash);
-        if (++segmentSizes[segment] > segments[segment].length / 4 * 3) {
-            long[] grown = new long[segments[segment].length * 2];
-            for (long slot : segments[segment]) {
-                if (slot != 0) {
-                    insert(grown, slot);
+        ensureCapacity(segment, ++segmentSizes[segment]);
+        insert(segments[segment], hash << 32 | (row + 1L));
+    }
+
+    /** Adds those of the first {@code rowCount} rows that are {@code isIndexed}, several times faster than {@link #add}. */
+    public void addAll(int rowCount, IntPredicate isIndexed, IntToLongFunction keyHashByRow) {
+        // Entries wait by segment, so that a run of inserts stays within a part of the index that fits in the cache.
+        long[][] pendingSlots = new long[segments.length][rowCount / segments.length / BULK_RUN_COUNT + 1];
+        int[] pendingCounts = new int[segments.length];
+        for (int row = 0; row < rowCount; row++) {
+            if (isIndexed.test(row)) {
+                long hash = mix(keyHashByRow.applyAsLong(row));
+                int segment = getSegment(hash);
+                pendingSlots[segment][pendingCounts[segment]++] = hash << 32 | (row + 1L);
+                if (pendingCounts[segment] == pendingSlots[segment].length) {
+                    insertAll(segment, pendingSlots[segment], pendingCounts[segment]);
+                    pendingCounts[segment] = 0;
                 }
             }
-            segments[segment] = grown;
         }
-        insert(segments[segment], hash << 32 | (row + 1L));
+        for (int segment = 0; segment < segments.length; segment++) {
+            insertAll(segment, pendingSlots[segment], pendingCounts[segment]);
+        }
     }
 
     /** Removes an entry and shifts later entries of its cluster back, so that no tombstones accumulate. */
@@ -73,6 +107,26 @@ public final class RowIndex {
         }
         slots[gap] = 0;
         segmentSizes[getSegment(hash)]--;
+    }
+
+    private void insertAll(int segment, long[] newSlots, int count) {
+        segmentSizes[segment] += count;
+        ensureCapacity(segment, segmentSizes[segment]);
+        for (int index = 0; index < count; index++) {
+            insert(segments[segment], newSlots[index]);
+        }
+    }
+
+    private void ensureCapacity(int segment, int entryCount) {
+        if (entryCount > segments[segment].length / 4 * 3) {
+            long[] grown = new long[HashCommon.arraySize(entryCount, 0.75f)];
+            for (long slot : segments[segment]) {
+                if (slot != 0) {
+                    insert(grown, slot);
+                }
+            }
+            segments[segment] = grown;
+        }
     }
 
     private long mix(long keyHash) {

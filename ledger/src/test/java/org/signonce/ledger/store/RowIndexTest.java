@@ -5,9 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RowIndexTest {
+    @Test
+    void bulkInsertionIndexesExactlyTheChosenRows() {
+        RowIndex index = new RowIndex(1);
+
+        index.addAll(20_000, row -> row % 5 != 0, row -> row);
+
+        int[] expected = IntStream.range(0, 20_000)
+                .map(row -> row % 5 == 0 ? RowIndex.NO_ROW : row)
+                .toArray();
+        assertThat(index.findCandidates(LongStream.range(0, 20_000).toArray())).isEqualTo(expected);
+    }
+
     @Test
     void agreesWithAMapUnderRandomInsertionsAndRemovals() {
         Random random = new Random(1);
