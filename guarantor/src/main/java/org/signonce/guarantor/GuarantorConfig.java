@@ -25,6 +25,9 @@ public record GuarantorConfig(
         int pageBytes,
         long checkpointMinLogBytes,
         long checkpointBytesPerSecond) {
+    /** A shard that no longer signs is copied in pages this much larger, because each round trip prolongs its pause. */
+    public static final int SEALED_PAGE_FACTOR = 4;
+
     public static final GuarantorConfig DEFAULTS =
             new GuarantorConfig(16_384, 2_000, 4_000, 4, 3_000, 256 << 10, 256L << 20, 16L << 20);
 
@@ -34,7 +37,7 @@ public record GuarantorConfig(
         Arguments.requireInRange("batch_interval_micros", batchIntervalMicros, 0, 1_000_000);
         Arguments.requirePositive("validation_parallelism", validationParallelism);
         Arguments.requirePositive("replication_timeout_millis", replicationTimeoutMillis);
-        Arguments.requireInRange("page_bytes", pageBytes, 1, Network.MAX_MESSAGE_BYTES / 2);
+        Arguments.requireInRange("page_bytes", pageBytes, 1, Network.MAX_MESSAGE_BYTES / 2 / SEALED_PAGE_FACTOR);
         Arguments.requirePositive("checkpoint_min_log_bytes", checkpointMinLogBytes);
         Arguments.requirePositive("checkpoint_bytes_per_second", checkpointBytesPerSecond);
     }

@@ -87,7 +87,7 @@ public final class LedgerNode implements Node {
     @Override
     public void start() {
         if (!isPrimary) {
-            mirror = new LogMirror(environment, partitionIndex);
+            mirror = new LogMirror(environment, routing.directory().parameters().networkId(), partitionIndex);
             return;
         }
         long hashSeed = environment.getRandom().nextLong();

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.control.Leadership;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.protocol.codec.ByteReader;
@@ -33,22 +35,29 @@ public final class SimulatedShardMap {
     private static final Method<ShardMap, Boolean> COMPARE_AND_SET =
             new Method<>(991, "map.compare_and_set", Access.SAME_ORGANIZATION, ShardMap.CODEC, BOOLEAN);
 
-    /** Takes the caller's map version, waits briefly for a newer one, and tells the caller whether it leads. */
-    private static final Method<Long, Update> POLL = new Method<>(
+    /** Waits briefly for a map that is newer than the caller's, and tells the caller who leads. */
+    private static final Method<Poll, Update> POLL = new Method<>(
             992,
             "map.poll",
             Access.SAME_ORGANIZATION,
-            new Codec<>(ByteWriter::writeVarint, ByteReader::readVarint),
             new Codec<>(
-                    (writer, update) -> writer.write(update.map()).writeBoolean(update.isLeader()),
-                    reader -> new Update(ShardMap.readFrom(reader), reader.readBoolean())));
+                    (writer, poll) -> writer.writeString(poll.nodeId()).writeVarint(poll.version()),
+                    reader -> new Poll(readNodeId(reader), reader.readVarint())),
+            new Codec<>(
+                    (writer, update) -> writer.write(update.map())
+                            .writeBoolean(update.isLeader())
+                            .writeString(update.leaderNodeId()),
+                    reader -> new Update(ShardMap.readFrom(reader), reader.readBoolean(), readNodeId(reader))));
 
-    private record Update(ShardMap map, boolean isLeader) {}
+    private record Poll(String nodeId, long version) {}
+
+    private record Update(ShardMap map, boolean isLeader, String leaderNodeId) {}
 
     private final Endpoint endpoint;
     private final Environment server;
     private final List<Runnable> pendingPolls = new ArrayList<>();
     private ShardMap map;
+    private String leaderNodeId = "";
     private long leaderConnectionId = -1;
     private long leaderDeadlineMillis = Long.MIN_VALUE;
 
@@ -59,7 +68,7 @@ public final class SimulatedShardMap {
         server.getNetwork().register(READ, (_, _, responder) -> responder.respond(map));
         server.getNetwork().register(COMPARE_AND_SET, (_, next, responder) -> responder.respond(storeIfNext(next)));
         server.getNetwork()
-                .register(POLL, (caller, version, responder) -> handlePoll(caller.connectionId(), version, responder));
+                .register(POLL, (caller, poll, responder) -> handlePoll(caller.connectionId(), poll, responder));
     }
 
     /** Returns the committed map. */
@@ -67,10 +76,14 @@ public final class SimulatedShardMap {
         return map;
     }
 
-    public Client createClient(Environment environment) {
-        Client client = new Client(environment);
+    public Client createClient(Environment environment, String nodeId) {
+        Client client = new Client(environment, nodeId);
         environment.execute(client::pollMap);
         return client;
+    }
+
+    private static String readNodeId(ByteReader reader) {
+        return reader.readString("nodeId", reader.getRemaining());
     }
 
     private boolean storeIfNext(ShardMap next) {
@@ -82,32 +95,42 @@ public final class SimulatedShardMap {
         return true;
     }
 
-    private void handlePoll(long connectionId, long version, Responder<Update> responder) {
+    private void handlePoll(long connectionId, Poll poll, Responder<Update> responder) {
         if (connectionId == leaderConnectionId || server.getMonotonicMillis() > leaderDeadlineMillis) {
             leaderConnectionId = connectionId;
+            leaderNodeId = poll.nodeId();
             leaderDeadlineMillis = server.getMonotonicMillis() + LEADER_TIMEOUT_MILLIS;
         }
-        Runnable answer = () -> responder.respond(new Update(map, connectionId == leaderConnectionId));
+        Runnable answer = () -> responder.respond(new Update(map, connectionId == leaderConnectionId, leaderNodeId));
         pendingPolls.add(answer);
-        server.schedule(version < map.version() ? Duration.ZERO : POLL_DURATION, () -> {
+        server.schedule(poll.version() < map.version() ? Duration.ZERO : POLL_DURATION, () -> {
             pendingPolls.remove(answer);
             answer.run();
         });
     }
 
     /** One process's view of the register. */
-    public final class Client implements ShardMapStore {
+    public final class Client implements ShardMapStore, Leadership {
         private final Environment environment;
+        private final String nodeId;
         private final List<Consumer<ShardMap>> listeners = new ArrayList<>();
         private long knownVersion;
         private boolean isLeader;
+        private @Nullable String knownLeaderNodeId;
 
-        private Client(Environment environment) {
+        private Client(Environment environment, String nodeId) {
+            this.nodeId = nodeId;
             this.environment = environment;
         }
 
+        @Override
         public boolean isLeader() {
             return isLeader;
+        }
+
+        @Override
+        public @Nullable String findLeaderNodeId() {
+            return knownLeaderNodeId;
         }
 
         @Override
@@ -126,9 +149,10 @@ public final class SimulatedShardMap {
         }
 
         private void pollMap() {
-            environment.getNetwork().call(endpoint, POLL, knownVersion, CALL_TIMEOUT, result -> {
+            environment.getNetwork().call(endpoint, POLL, new Poll(nodeId, knownVersion), CALL_TIMEOUT, result -> {
                 if (result instanceof CallResult.Success<Update>(Update update)) {
                     isLeader = update.isLeader();
+                    knownLeaderNodeId = update.leaderNodeId();
                     if (update.map().version() > knownVersion) {
                         knownVersion = update.map().version();
                         listeners.forEach(listener -> listener.accept(update.map()));

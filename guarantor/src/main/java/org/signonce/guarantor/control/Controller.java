@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.control.OperationRunner.Operation;
 import org.signonce.guarantor.control.admin.OperationKind;
@@ -42,7 +41,7 @@ public final class Controller {
     private final Environment environment;
     private final ControllerConfig config;
     private final ShardMapStore store;
-    private final BooleanSupplier isLeader;
+    private final Leadership leadership;
     private final List<Integer> committeeIds;
     private final OperationRunner runner;
     private final Map<ShardId, Long> retryTimesMillis = new HashMap<>();
@@ -63,15 +62,15 @@ public final class Controller {
             Environment environment,
             ControllerConfig config,
             ShardMapStore store,
-            BooleanSupplier isLeader,
+            Leadership leadership,
             List<Integer> committeeIds) {
         this.environment = environment;
         this.config = config;
         this.store = store;
-        this.isLeader = isLeader;
+        this.leadership = leadership;
         this.committeeIds = List.copyOf(committeeIds);
         runner = new OperationRunner(environment, store, this::handleResult);
-        monitor = new NodeMonitor(environment, config);
+        monitor = createMonitor();
     }
 
     public void start() {
@@ -185,8 +184,11 @@ public final class Controller {
             return;
         }
         environment.schedule(Duration.ofMillis(config.pollIntervalMillis()), this::tick);
-        if (!isLeader.getAsBoolean()) {
+        if (!leadership.isLeader()) {
             deactivate();
+            if (map != null) {
+                monitor.watchLeader(map, leadership.findLeaderNodeId());
+            }
         } else if (!active || map == null) {
             activate();
         } else {
@@ -206,14 +208,31 @@ public final class Controller {
             readPending = false;
             if (result instanceof CallResult.Success<ShardMap>(ShardMap current) && !stopped) {
                 learnMap(current);
-                monitor = new NodeMonitor(environment, config);
                 monitor.pollNodes(current);
                 active = true;
             }
         });
     }
 
+    private NodeMonitor createMonitor() {
+        return new NodeMonitor(environment, config, this::handleLivenessChange);
+    }
+
+    /** Starts a failover without waiting for the next tick, once it can be planned with every node's state. */
+    private void handleLivenessChange() {
+        if (active
+                && map != null
+                && map.nodes().stream()
+                        .allMatch(node -> monitor.isUp(node.nodeId()) || monitor.isDown(node.nodeId()))) {
+            cancelBlockedOperations();
+            repairShards(map);
+        }
+    }
+
     private void deactivate() {
+        if (active) {
+            monitor = createMonitor();
+        }
         active = false;
         runner.listRunning().forEach(operation -> runner.cancelOperation(operation, "this node stopped leading"));
     }

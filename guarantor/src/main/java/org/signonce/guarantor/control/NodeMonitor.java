@@ -20,7 +20,7 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
-/** The failure detector and load monitor of one period of leadership. A wrong suspicion costs only a copy. */
+/** The failure detector and load monitor of a controller. A wrong suspicion costs only a copy. */
 final class NodeMonitor {
     private static final long RATE_WINDOW_MILLIS = 5_000;
     private static final long AVOIDANCE_MILLIS = 15_000;
@@ -36,6 +36,10 @@ final class NodeMonitor {
         private boolean down;
         private int failureCount;
         private long avoidedUntilMillis = Long.MIN_VALUE;
+
+        boolean isSuspected() {
+            return callPending || down || failureCount > 0;
+        }
     }
 
     private static final class ShardLoad {
@@ -49,9 +53,11 @@ final class NodeMonitor {
     private final ControllerConfig config;
     private final Map<String, NodeState> nodes = new TreeMap<>();
     private final Map<ShardId, ShardLoad> loads = new HashMap<>();
+    private final Runnable onLivenessChange;
     private long lastChangeMillis;
 
-    NodeMonitor(Environment environment, ControllerConfig config) {
+    NodeMonitor(Environment environment, ControllerConfig config, Runnable onLivenessChange) {
+        this.onLivenessChange = onLivenessChange;
         this.environment = environment;
         this.config = config;
         lastChangeMillis = environment.getMonotonicMillis();
@@ -62,6 +68,22 @@ final class NodeMonitor {
         loads.keySet()
                 .retainAll(map.shards().stream().map(ShardConfiguration::getId).toList());
         map.nodes().forEach(node -> pollNode(node, map));
+    }
+
+    /**
+     * Polls only the leader, and a former leader until it answers. If the leader fails, the failure timeout then runs
+     * during the election and not after it.
+     */
+    void watchLeader(ShardMap map, @Nullable String leaderNodeId) {
+        nodes.entrySet()
+                .removeIf(entry -> map.findNode(entry.getKey()).isEmpty()
+                        || !(entry.getKey().equals(leaderNodeId)
+                                || entry.getValue().isSuspected()));
+        loads.clear();
+        lastChangeMillis = environment.getMonotonicMillis();
+        map.nodes().stream()
+                .filter(node -> node.nodeId().equals(leaderNodeId) || nodes.containsKey(node.nodeId()))
+                .forEach(node -> pollNode(node, map));
     }
 
     boolean isUp(String nodeId) {
@@ -166,6 +188,8 @@ final class NodeMonitor {
         Duration timeout = Duration.ofMillis(config.failureTimeoutMillis());
         environment.getNetwork().call(node.endpoint(), MemberMethods.STATUS, Empty.INSTANCE, timeout, result -> {
             state.callPending = false;
+            boolean wasUp = state.status != null;
+            boolean wasDown = state.down;
             if (result instanceof CallResult.Success<NodeStatus>(NodeStatus status)
                     && status.member().nodeId().equals(node.nodeId())) {
                 recordStatus(state, status, map);
@@ -173,6 +197,9 @@ final class NodeMonitor {
                 boolean timedOut =
                         result instanceof CallResult.Failure<NodeStatus> failure && failure.code() == ErrorCode.TIMEOUT;
                 recordFailure(state, timedOut);
+            }
+            if (wasUp != (state.status != null) || wasDown != state.down) {
+                onLivenessChange.run();
             }
         });
     }

@@ -3,8 +3,10 @@ package org.signonce.guarantor.control;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -31,10 +33,14 @@ final class OperationRunner {
         private final String id;
         private final OperationKind kind;
         private final ReconfigurationPlan plan;
+        private final Map<ReconfigurationProgress.Step, Long> stepMillis =
+                new EnumMap<>(ReconfigurationProgress.Step.class);
+        private long progressMillis;
         private ReconfigurationProgress progress = new ReconfigurationProgress(ReconfigurationProgress.Step.PRECOPY, 0);
         private Cancellable attempt = () -> {};
 
-        private Operation(String id, OperationKind kind, ReconfigurationPlan plan) {
+        private Operation(String id, OperationKind kind, ReconfigurationPlan plan, long nowMillis) {
+            this.progressMillis = nowMillis;
             this.id = id;
             this.kind = kind;
             this.plan = plan;
@@ -51,6 +57,12 @@ final class OperationRunner {
 
         OperationStatus getStatus() {
             return createStatus(State.RUNNING, progress.step().name().toLowerCase(Locale.ROOT), 0);
+        }
+
+        private void recordProgress(ReconfigurationProgress next, long nowMillis) {
+            stepMillis.merge(progress.step(), nowMillis - progressMillis, Long::sum);
+            progressMillis = nowMillis;
+            progress = next;
         }
 
         private OperationStatus createStatus(State state, String detail, long pauseMillis) {
@@ -76,9 +88,11 @@ final class OperationRunner {
 
     /** Starts {@code plan}; only a {@code REOPEN} uses {@code minLockHeight}. */
     Operation startOperation(OperationKind kind, ReconfigurationPlan plan, long minLockHeight) {
-        var operation = new Operation(Long.toHexString(environment.getRandom().nextLong()), kind, plan);
+        var operation = new Operation(
+                Long.toHexString(environment.getRandom().nextLong()), kind, plan, environment.getMonotonicMillis());
         running.add(operation);
-        Consumer<ReconfigurationProgress> onProgress = progress -> operation.progress = progress;
+        Consumer<ReconfigurationProgress> onProgress =
+                progress -> operation.recordProgress(progress, environment.getMonotonicMillis());
         Consumer<ReconfigurationResult> onDone = result -> {
             if (running.contains(operation)) {
                 finishOperation(operation, describeResult(operation, result));
@@ -127,13 +141,15 @@ final class OperationRunner {
             finished.removeFirst();
         }
         finished.addLast(status);
+        operation.recordProgress(operation.progress, environment.getMonotonicMillis());
         LOG.info(
-                "{} to {}: {}; copied_locks={} pause_millis={}",
+                "{} to {}: {}; copied_locks={} pause_millis={} step_millis={}",
                 status.kind(),
                 operation.plan.children(),
                 status.detail(),
                 status.copiedLocks(),
-                status.pauseMillis());
+                status.pauseMillis(),
+                operation.stepMillis);
         environment
                 .getMetrics()
                 .getCounter(

@@ -33,7 +33,7 @@ public final class OperatorNode implements Node {
         this.environment = environment;
         this.member = member;
         this.store = store;
-        controller = new Controller(environment, config, store, store::isLeader, committeeIds);
+        controller = new Controller(environment, config, store, store, committeeIds);
         adminService = new AdminService(controller, store, self, config.replicationFactor(), store::listVoterIds);
     }
 

@@ -20,7 +20,7 @@ import org.signonce.runtime.rpc.Responder;
 final class CopySession {
     private static final long MAX_STEP_MILLIS = 500;
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(3);
-    private static final long MAX_PENDING_LOG_BYTES = 2 << 20;
+    private static final long MAX_PENDING_LOG_BYTES = 4 << 20;
     private static final int MAX_VERIFICATION_FAILURES = 3;
 
     private final Environment environment;

@@ -75,7 +75,8 @@ public final class MemberService {
     private PageResponse readPage(PageRequest request) {
         MemberState state = replicas.getState(request.parent());
         LockTable table = store.getTable();
-        LockPage page = store.readPage(request.range(), request.afterSequence(), request.cursor(), config.pageBytes());
+        int pageBytes = config.pageBytes() * (state == MemberState.SERVING ? 1 : GuarantorConfig.SEALED_PAGE_FACTOR);
+        LockPage page = store.readPage(request.range(), request.afterSequence(), request.cursor(), pageBytes);
         RangeSummary summary = page.next() == null && state != MemberState.SERVING
                 ? table.summarize(request.range(), Math.max(request.floorMillis(), store.getFloorMillis()))
                 : null;

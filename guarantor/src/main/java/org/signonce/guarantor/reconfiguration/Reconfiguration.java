@@ -166,7 +166,7 @@ final class Reconfiguration {
 
     /** The epoch follows from the version of {@code map}, so attempts with different parents never share an epoch. */
     private void install(ShardMap map, List<ShardConfiguration> requiredParents) {
-        attempt.beginStep(ReconfigurationProgress.Step.ACTIVATE);
+        attempt.beginStep(ReconfigurationProgress.Step.INSTALL);
         List<ShardConfiguration> children = new ArrayList<>();
         Attempt.runAll(
                 plan.children(),
@@ -178,7 +178,10 @@ final class Reconfiguration {
                         done.run();
                     });
                 },
-                () -> activate(map, children, 1));
+                () -> {
+                    attempt.beginStep(ReconfigurationProgress.Step.ACTIVATE);
+                    activate(map, children, 1);
+                });
     }
 
     private void installChild(

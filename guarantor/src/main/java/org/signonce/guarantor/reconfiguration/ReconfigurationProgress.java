@@ -7,6 +7,7 @@ public record ReconfigurationProgress(Step step, long copiedLockCount) {
         PRECOPY,
         SEAL,
         COPY,
+        INSTALL,
         ACTIVATE
     }
 }

@@ -30,6 +30,7 @@ public final class LockTable {
 
     private final LockSegment.Context context;
     private final Long2ObjectOpenHashMap<LockSegment> segmentsById = new Long2ObjectOpenHashMap<>();
+    private final ByteWriter pageWriter = new ByteWriter();
     private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();
     /** Keeps the compiler from removing the loads of {@link #prefetchLocks}. */
     @SuppressWarnings("UnusedVariable")
@@ -118,7 +119,7 @@ public final class LockTable {
      * {@link ScanCursor#START} to its last page returns every change that preceded its first page.
      */
     LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes, long floorMillis) {
-        ByteWriter output = new ByteWriter(4096);
+        ByteWriter output = pageWriter.reset();
         int lockCount = 0;
         int scannedCount = 0;
         for (LockSegment segment : getSegments(range, cursor.segmentId())) {

@@ -1,8 +1,10 @@
 package org.signonce.ledger.log;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Responder;
@@ -18,6 +20,7 @@ public final class LogMirror {
     /** Holds the position of a recent record, from which a restart finds the tail. */
     private static final String CHECKPOINT_NAME = "ledger-mirror-checkpoint";
 
+    private static final int CHECKPOINT_VERSION = 1;
     private static final long CHECKPOINT_INTERVAL_BYTES = 64 << 20;
 
     private final Environment environment;
@@ -29,14 +32,14 @@ public final class LogMirror {
     private OptionalLong sessionToken = OptionalLong.empty();
 
     /** Recovers the log and serves the primary. */
-    public LogMirror(Environment environment, int partition) {
+    public LogMirror(Environment environment, NetworkId networkId, int partition) {
         this.environment = environment;
         this.partition = partition;
         log = environment.getStorage().openLog(MirroredLog.LOG_NAME);
         checkpointPosition = environment
                 .getStorage()
                 .readSnapshot(CHECKPOINT_NAME)
-                .map(bytes -> ByteBuffer.wrap(bytes).getLong())
+                .map(bytes -> decodeCheckpoint(new ByteReader(networkId, bytes)))
                 .filter(position -> position < log.getEndPosition())
                 .orElse(0L);
         log.replay(checkpointPosition, entry -> tail = LogTail.of(entry));
@@ -94,11 +97,18 @@ public final class LogMirror {
         });
     }
 
+    private static long decodeCheckpoint(ByteReader reader) {
+        reader.expectVersion("mirror checkpoint", CHECKPOINT_VERSION);
+        return reader.readLong();
+    }
+
     private void maybeWriteCheckpoint(long recordPosition) {
         if (recordPosition - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES) {
             checkpointPosition = recordPosition;
-            byte[] content =
-                    ByteBuffer.allocate(Long.BYTES).putLong(recordPosition).array();
+            byte[] content = new ByteWriter()
+                    .writeByte(CHECKPOINT_VERSION)
+                    .writeLong(recordPosition)
+                    .toByteArray();
             environment.getStorage().writeSnapshot(CHECKPOINT_NAME, content, () -> {});
         }
     }

@@ -109,13 +109,13 @@ public final class SimulatedOperator {
     /** Starts a process that calls itself {@code nodeId} on {@code machine}. */
     public void startNode(String nodeId, SimulatedMachine machine) {
         machine.boot(environment -> {
-            SimulatedShardMap.Client store = shardMap.createClient(environment);
+            SimulatedShardMap.Client store = shardMap.createClient(environment, nodeId);
             GuarantorNode node =
                     new GuarantorNode(nodeDecorator.apply(environment), CONFIG, directory, nodeId, operatorKey, store);
             node.start();
             processes.put(nodeId, new NodeProcess(environment, node, store));
             if (controllerConfig != null) {
-                new Controller(environment, controllerConfig, store, store::isLeader, List.of(0)).start();
+                new Controller(environment, controllerConfig, store, store, List.of(0)).start();
             }
         });
     }

@@ -65,9 +65,8 @@ final class OperatorHosts {
     }
 
     private Node createNode(Environment environment, Endpoint endpoint) {
-        SimulatedShardMap.Client store = shardMap.createClient(environment);
-        Controller controller =
-                new Controller(environment, ControllerConfig.DEFAULTS, store, store::isLeader, committeeIds);
+        SimulatedShardMap.Client store = shardMap.createClient(environment, endpoint.host());
+        Controller controller = new Controller(environment, ControllerConfig.DEFAULTS, store, store, committeeIds);
         controllers.put(endpoint, controller);
         environment.execute(controller::start);
         return new GuarantorNode(environment, CONFIG, testbed.directory, endpoint.host(), key, store);

@@ -70,6 +70,21 @@ class ControllerTest {
         }
     }
 
+    /** The election takes up to 1.7 s here, so a failure timeout that began after it would exceed the limit. */
+    @Test
+    void detectsAPausedLeaderDuringTheElection() {
+        for (int index = 0; index < 4; index++) {
+            startOperator(4, 16, ControllerConfig.DEFAULTS);
+            simulation.runFor(Duration.ofSeconds(1));
+            String nodeId = "n" + index;
+
+            operator.getMachine(nodeId).pause();
+            simulation.runFor(Duration.ofMillis(2_500));
+
+            assertThat(listShards()).noneMatch(shard -> shard.getNodeIds().contains(nodeId));
+        }
+    }
+
     @Test
     void leavesAHealthyOperatorAlone() {
         startOperator(4, 16, ControllerConfig.DEFAULTS);

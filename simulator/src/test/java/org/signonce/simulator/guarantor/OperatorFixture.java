@@ -34,7 +34,7 @@ abstract class OperatorFixture {
     final PaymentFactory payments = operator.getPayments();
     final Environment driverEnvironment = operator.addMachine("driver").boot();
     final Reconfigurer reconfigurer =
-            new Reconfigurer(driverEnvironment, operator.getShardMap().createClient(driverEnvironment));
+            new Reconfigurer(driverEnvironment, operator.getShardMap().createClient(driverEnvironment, "driver"));
     final GuarantorClient client =
             new GuarantorClient(simulation.addClientMachine("client").boot(), operator.getDirectory());
     final PaymentFactory.OwnedLock lock = payments.createLock();

@@ -3,6 +3,7 @@ package org.signonce.guarantor.control.ratis;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -123,6 +124,14 @@ final class RaftRegister {
     boolean isLeader() {
         Running current = running;
         return current != null && !stopped && current.division().getInfo().isLeaderReady();
+    }
+
+    Optional<Voter> findLeader() {
+        return Optional.ofNullable(running)
+                .map(current -> current.division().getInfo().getLeaderId())
+                .flatMap(leaderId -> listVoters().stream()
+                        .filter(voter -> voter.getPeerId().equals(leaderId.toString()))
+                        .findFirst());
     }
 
     List<Voter> listVoters() {

@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.control.Leadership;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Outcome;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
 import org.signonce.guarantor.map.NodeEntry;
@@ -25,7 +26,7 @@ import org.signonce.runtime.storage.Storage;
  * An operator's shard map in embedded Apache Ratis. Reads and updates succeed only on the leader; subscribers on every
  * node receive committed maps. All methods except {@link #close} are called on the event loop.
  */
-public final class RatisShardMapStore implements ShardMapStore, AutoCloseable {
+public final class RatisShardMapStore implements ShardMapStore, Leadership, AutoCloseable {
     private static final String DIRECTORY_NAME = "shard-map";
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
@@ -99,9 +100,14 @@ public final class RatisShardMapStore implements ShardMapStore, AutoCloseable {
         register.close();
     }
 
-    /** Returns whether this node believes that it leads. Safety never depends on the answer. */
+    @Override
     public boolean isLeader() {
         return register.isLeader();
+    }
+
+    @Override
+    public @Nullable String findLeaderNodeId() {
+        return register.findLeader().map(Voter::nodeId).orElse(null);
     }
 
     /** Returns the peer IDs of the voters, as far as this node knows. */
