@@ -142,8 +142,7 @@ final class HttpClients implements Scenario {
         void runTaps() throws Exception {
             for (int tapCount = 0; tapCount < MIN_TAPS_PER_TERMINAL || !isStopping; tapCount++) {
                 Payment payment = signPayment(random.nextLong(100, 900));
-                int timeoutMillis = TAP_TIMEOUTS_MILLIS[random.nextInt(TAP_TIMEOUTS_MILLIS.length)];
-                String id = submitUntilTimeout(payment, timeoutMillis);
+                String id = submitUntilTimeout(payment, drawTimeoutMillis());
                 TapOutcome outcome = id.isEmpty() ? TapOutcome.TIMED_OUT : TapOutcome.ACCEPTED;
                 context.getCounters().increment(id.isEmpty() ? "http.failed" : "http.accepted");
                 history.recordTap(payment.spend().encode(), payment.spend().amount(), SenderKind.HONEST, outcome, 0, 0);
@@ -160,6 +159,10 @@ final class HttpClients implements Scenario {
             for (RunContext.RunningTask followUp : followUps) {
                 followUp.await();
             }
+        }
+
+        private int drawTimeoutMillis() {
+            return TAP_TIMEOUTS_MILLIS[random.nextInt(TAP_TIMEOUTS_MILLIS.length)];
         }
 
         private Payment signPayment(long amount) {
@@ -179,9 +182,10 @@ final class HttpClients implements Scenario {
             long deadlineNanos =
                     System.nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
             Map<String, Object> submission = createSubmission(payment);
-            submission.put("timeout_millis", timeoutMillis);
             boolean isBatch = random.nextInt(4) == 0;
             for (long nanos; (nanos = deadlineNanos - System.nanoTime()) > 0; Thread.sleep(20)) {
+                // Drawn again, so that either the gateway or the terminal gives up first.
+                submission.put("timeout_millis", drawTimeoutMillis());
                 try {
                     JsonNode body = api.postOnce(
                                     random.nextInt(api.getGatewayCount()),
