@@ -15,6 +15,7 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.BatchArchive;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionView;
+import org.signonce.ledger.state.StoredMovementPage;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.IntervalSet;
@@ -25,6 +26,8 @@ import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
 import org.signonce.protocol.api.ledger.LockReference;
+import org.signonce.protocol.api.ledger.MovementPage;
+import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
@@ -59,11 +62,13 @@ public final class QueryService {
     private final SubmissionQueue submissions;
     private final NetworkId networkId;
     private final QueryScheduler scheduler;
-    private final IoQueue logReads;
+    private final LogReader logReader;
+    /** Separate, so that long account statements cannot delay the search for evidence. */
+    private final LogReader movementReader;
+
     private final LongPolls statusPolls;
     private final LongPolls evidencePolls;
     private final Counter overloadCounter;
-    private int logReadCount;
 
     public QueryService(Environment environment, Partition partition, SubmissionQueue submissions) {
         this.environment = environment;
@@ -71,7 +76,8 @@ public final class QueryService {
         this.submissions = submissions;
         networkId = partition.getParameters().networkId();
         scheduler = new QueryScheduler(environment);
-        logReads = environment.getStorage().createIoQueue();
+        logReader = new LogReader(environment.getStorage().createIoQueue());
+        movementReader = new LogReader(environment.getStorage().createIoQueue());
         statusPolls = new LongPolls(
                 environment, () -> partition.getView().getArchive().getSealedHeight());
         evidencePolls = new LongPolls(
@@ -103,9 +109,7 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_REGISTRY,
                 _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
-        serve(
-                LedgerMethods.GET_MOVEMENTS,
-                query -> new CallResult.Success<>(partition.getView().getMovements(query)));
+        serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
         serveAsync(LedgerMethods.FIND_CONFLICTS, this::findConflicts);
         serveAsync(
@@ -215,6 +219,11 @@ public final class QueryService {
                 "page=%d of a confirmed batch with height=%d".formatted(request.cursor(), request.height()));
     }
 
+    private void getMovements(MovementQuery query, Consumer<CallResult<MovementPage>> reply) {
+        StoredMovementPage page = partition.getView().getMovements(query);
+        movementReader.readLog(reply, () -> page.expand(networkId, partition.getLog()::readCommitted));
+    }
+
     private void exportBatch(PageRequest request, Consumer<CallResult<ExportPage>> reply) {
         BatchArchive archive = partition.getView().getArchive();
         if (request.height() > archive.getSealedHeight()) {
@@ -222,7 +231,7 @@ public final class QueryService {
             return;
         }
         BatchArchive.BlockPage page = archive.getBlocks(request.height(), request.cursor());
-        readLog(reply, () -> {
+        logReader.readLog(reply, () -> {
             ByteWriter entries = new ByteWriter();
             page.blocks().forEach(block -> block.expand(networkId, partition.getLog()::readCommitted, entries));
             return new ExportPage(page.nextCursor(), entries.toByteArray());
@@ -243,7 +252,7 @@ public final class QueryService {
             reply.accept(new CallResult.Success<>(new CertificateBundle(List.of())));
             return;
         }
-        readLog(reply, () -> {
+        logReader.readLog(reply, () -> {
             List<Certificate> found = new ArrayList<>();
             indexesByPosition.forEach((position, indexes) -> {
                 List<Certificate> bundle = Command.SettleCertificates.readCertificates(
@@ -252,22 +261,6 @@ public final class QueryService {
             });
             return new CertificateBundle(found);
         });
-    }
-
-    /** Runs {@code task} off the event loop, once every command that it may read is committed. */
-    private <R> void readLog(Consumer<CallResult<R>> reply, IoQueue.Task<R> task) {
-        if (logReadCount >= MAX_LOG_READS) {
-            overloadCounter.increment();
-            reply.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, "too many log reads are outstanding"));
-            return;
-        }
-        logReadCount++;
-        partition
-                .getLog()
-                .awaitCommitted(() -> logReads.submit(task, value -> {
-                    logReadCount--;
-                    reply.accept(new CallResult.Success<>(value));
-                }));
     }
 
     private <R> CallResult<R> answerIfLocal(IntStream owningPartitions, Supplier<R> answer) {
@@ -287,5 +280,30 @@ public final class QueryService {
 
     private LedgerRouting getRouting() {
         return partition.getSetup().routing();
+    }
+
+    private final class LogReader {
+        private final IoQueue logReads;
+        private int logReadCount;
+
+        LogReader(IoQueue logReads) {
+            this.logReads = logReads;
+        }
+
+        /** Runs {@code task} off the event loop, once every command that it may read is committed. */
+        <R> void readLog(Consumer<CallResult<R>> reply, IoQueue.Task<R> task) {
+            if (logReadCount >= MAX_LOG_READS) {
+                overloadCounter.increment();
+                reply.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, "too many log reads are outstanding"));
+                return;
+            }
+            logReadCount++;
+            partition
+                    .getLog()
+                    .awaitCommitted(() -> logReads.submit(task, value -> {
+                        logReadCount--;
+                        reply.accept(new CallResult.Success<>(value));
+                    }));
+        }
     }
 }

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
     private static final String NAME = "ledger-state";
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     /** Table chunks are written in groups of about this size. */
     private static final int GROUP_BYTES = 1 << 20;

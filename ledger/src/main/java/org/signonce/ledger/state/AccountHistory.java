@@ -9,8 +9,6 @@ import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.SignedSpend;
-import org.signonce.protocol.api.ledger.AccountMovement;
-import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -80,14 +78,14 @@ final class AccountHistory {
     }
 
     /** Returns the account's row, which never changes. */
-    int add(PublicKey account, long height, AccountMovement movement) {
+    int add(PublicKey account, long height, StoredMovement movement) {
         int row = findRow(account);
         if (row == RowIndex.NO_ROW) {
             row = rowCount++;
             table.setHash(row, KEY, account.point());
             rowsByKey.add(account.point().word0(), row);
         }
-        scratch.reset().writeVarint(table.get(row, POINTER)).write(new MovementPage.Entry(height, movement));
+        movement.writeTo(scratch.reset().writeVarint(table.get(row, POINTER)).writeVarint(height));
         long index = table.get(row, INDEX) + 1;
         table.set(row, POINTER, history.append(scratch));
         table.set(row, INDEX, index);
@@ -103,20 +101,21 @@ final class AccountHistory {
         return row;
     }
 
-    MovementPage getMovements(MovementQuery query) {
+    StoredMovementPage getMovements(MovementQuery query) {
         int row = findRow(query.account());
         if (row == RowIndex.NO_ROW) {
-            return new MovementPage(query.account(), 0, 0, List.of());
+            return new StoredMovementPage(query.account(), 0, 0, List.of());
         }
         Checkpoint start = findStart(row, query);
         long index = start.index();
         long netAmount = start.netAmount();
-        List<MovementPage.Entry> entries = new ArrayList<>();
+        List<StoredMovementPage.Entry> entries = new ArrayList<>();
         long pointer = start.pointer();
         while (pointer != HistoryFile.NULL_POINTER && entries.size() < query.limit()) {
             ByteReader reader = openBlob(pointer);
             pointer = reader.readVarint();
-            MovementPage.Entry entry = MovementPage.Entry.readFrom(reader, query.account());
+            var entry =
+                    new StoredMovementPage.Entry(reader.readVarint(), StoredMovement.readFrom(reader, query.account()));
             if (exceedsBounds(query, entry.height(), index)) {
                 index--;
                 netAmount -= entry.movement().getSignedAmount();
@@ -126,7 +125,7 @@ final class AccountHistory {
                 break;
             }
         }
-        return new MovementPage(query.account(), index, netAmount, entries);
+        return new StoredMovementPage(query.account(), index, netAmount, entries);
     }
 
     LongTable getTable() {

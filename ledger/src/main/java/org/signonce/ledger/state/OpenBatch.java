@@ -104,11 +104,15 @@ final class OpenBatch {
 
     /** Records a change that the caller has applied to a local account. */
     void recordMovement(PublicKey account, AccountMovement movement) {
-        accountHistory.add(account, height, movement);
+        accountHistory.add(account, height, new StoredMovement.Inline(movement));
     }
 
     void creditAccount(PublicKey account, AccountMovement movement) {
-        pendingAccountCredits.addTo(accountHistory.add(account, height, movement), movement.amount());
+        creditAccount(account, new StoredMovement.Inline(movement));
+    }
+
+    void creditAccount(PublicKey account, StoredMovement movement) {
+        pendingAccountCredits.addTo(accountHistory.add(account, height, movement), movement.getSignedAmount());
         if (pendingAccountCredits.size() >= MAX_PENDING_ACCOUNTS) {
             flushAccountCredits();
         }

@@ -10,7 +10,6 @@ import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
-import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
@@ -64,7 +63,7 @@ public final class PartitionView {
                 data.registry().findReversalKey(account));
     }
 
-    public MovementPage getMovements(MovementQuery query) {
+    public StoredMovementPage getMovements(MovementQuery query) {
         return data.accountHistory().getMovements(query);
     }
 

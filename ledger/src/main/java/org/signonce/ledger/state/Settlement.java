@@ -98,7 +98,7 @@ final class Settlement {
             decision = batch.decide(recordEquivocation(arrival, conflicts, note));
             spends.putNote(spend, inputLocks.getFirst(), new SpendNote(decision, note.reversal(), 0));
         } else if (areAllLive(inputLocks)) {
-            decision = batch.decide(creditPayee(spend, note));
+            decision = batch.decide(creditPayee(arrival, note));
             spends.recordSettlement(spend, inputLocks, decision, arrival.logPosition(), arrival.index());
         } else {
             return batch.decide(Outcome.LOCK_RECLAIMED);
@@ -118,23 +118,28 @@ final class Settlement {
         return true;
     }
 
-    private Outcome creditPayee(Spend spend, SpendNote note) {
+    private Outcome creditPayee(Arrival arrival, SpendNote note) {
+        Spend spend = arrival.getSpend();
         if (note.reversal() != null) {
             batch.creditAccount(
                     spend.owner(), AccountMovement.of(AccountMovement.Kind.RETURNED_SPEND, spend.amount(), spend.id()));
             return Outcome.RETURNED;
         }
         Lock payeeLock = spend.getPayeeLock();
-        if (payeeLock != null && registry.permitsTerms(payeeLock.terms(), batch.getTimeMillis())) {
+        if (payeeLock == null) {
+            batch.creditAccount(
+                    spend.payee().key(),
+                    new StoredMovement.Payment(spend.amount(), arrival.logPosition(), arrival.index()));
+            return Outcome.SETTLED;
+        }
+        if (registry.permitsTerms(payeeLock.terms(), batch.getTimeMillis())) {
             batch.createLock(payeeLock);
             return Outcome.SETTLED;
         }
         batch.creditAccount(
                 spend.payee().key(),
-                payeeLock == null
-                        ? AccountMovement.ofPayment(spend)
-                        : AccountMovement.of(AccountMovement.Kind.SPEND_TO_INVALID_LOCK, spend.amount(), spend.id()));
-        return payeeLock == null ? Outcome.SETTLED : Outcome.SETTLED_TO_ACCOUNT;
+                AccountMovement.of(AccountMovement.Kind.SPEND_TO_INVALID_LOCK, spend.amount(), spend.id()));
+        return Outcome.SETTLED_TO_ACCOUNT;
     }
 
     /** Publishes evidence against each operator that voted for the arrival and for a conflicting settled spend. */

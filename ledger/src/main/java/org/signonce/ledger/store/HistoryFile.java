@@ -3,7 +3,6 @@ package org.signonce.ledger.store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.runtime.storage.Disk;
@@ -22,7 +21,10 @@ public final class HistoryFile {
     public static final long NULL_POINTER = 0;
 
     private static final String FILE_NAME = "ledger-history";
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    /** A header is the length in one byte, or this byte and the length in four, and then the checksum. */
+    private static final int LONG_LENGTH_MARKER = 0xff;
+
+    private static final int MAX_HEADER_BYTES = 1 + 2 * Integer.BYTES;
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int READ_AHEAD_BYTES = 256;
 
@@ -78,13 +80,17 @@ public final class HistoryFile {
 
     private long append(byte[] blob, int length) {
         long pointer = getSizeBytes() + 1;
-        int framedBytes = HEADER_BYTES + length;
+        int framedBytes = MAX_HEADER_BYTES + length;
         if (framedBytes > buffer.remaining()) {
             flush(buffer);
         }
         boolean isOversized = framedBytes > BUFFER_BYTES;
         ByteBuffer target = isOversized ? ByteBuffer.allocate(framedBytes) : buffer;
-        target.putInt(length).putInt(computeChecksum(blob, length)).put(blob, 0, length);
+        target.put((byte) Math.min(length, LONG_LENGTH_MARKER));
+        if (length >= LONG_LENGTH_MARKER) {
+            target.putInt(length);
+        }
+        target.putInt(computeChecksum(blob, length)).put(blob, 0, length);
         if (isOversized) {
             flush(target);
         }
@@ -93,17 +99,21 @@ public final class HistoryFile {
 
     public byte[] read(long pointer) {
         long offset = pointer - 1;
-        if (offset >= writtenBytes) {
-            int start = (int) (offset - writtenBytes) + HEADER_BYTES;
-            return Arrays.copyOfRange(buffer.array(), start, start + buffer.getInt(start - HEADER_BYTES));
-        }
-        ByteBuffer head = ByteBuffer.wrap(readBytes(offset, READ_AHEAD_BYTES));
-        int length = head.getInt(0);
-        if (length >= 0 && offset + HEADER_BYTES + length <= writtenBytes) {
-            byte[] blob = length <= READ_AHEAD_BYTES - HEADER_BYTES
-                    ? Arrays.copyOfRange(head.array(), HEADER_BYTES, HEADER_BYTES + length)
-                    : readBytes(offset + HEADER_BYTES, length);
-            if (computeChecksum(blob, length) == head.getInt(Integer.BYTES)) {
+        ByteBuffer head = offset >= writtenBytes
+                ? buffer.slice((int) (offset - writtenBytes), (int) (getSizeBytes() - offset))
+                : ByteBuffer.wrap(readBytes(offset, READ_AHEAD_BYTES));
+        int shortLength = Byte.toUnsignedInt(head.get());
+        int length = shortLength == LONG_LENGTH_MARKER ? head.getInt() : shortLength;
+        int checksum = head.getInt();
+        if (length >= 0 && offset + head.position() + length <= getSizeBytes()) {
+            byte[] blob;
+            if (length <= head.remaining()) {
+                blob = new byte[length];
+                head.get(blob);
+            } else {
+                blob = readBytes(offset + head.position(), length);
+            }
+            if (computeChecksum(blob, length) == checksum) {
                 return blob;
             }
         }

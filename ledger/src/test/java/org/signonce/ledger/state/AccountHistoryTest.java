@@ -7,8 +7,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.signonce.ledger.store.HistoryFile;
-import org.signonce.protocol.api.ledger.AccountMovement;
-import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -32,10 +30,7 @@ class AccountHistoryTest {
                 new Simulation(1, networkId).addClientMachine("ledger").boot().getStorage();
         var accounts = new AccountHistory(networkId, new HistoryFile(storage.getDisk(), storage.createIoQueue()), 7);
         for (int index = 1; index <= MOVEMENT_COUNT; index++) {
-            accounts.add(
-                    account,
-                    Math.ceilDiv(index, MOVEMENTS_PER_BATCH),
-                    AccountMovement.of(AccountMovement.Kind.ISSUE, index, Hash.ZERO));
+            accounts.add(account, Math.ceilDiv(index, MOVEMENTS_PER_BATCH), new StoredMovement.Payment(index, 1, 0));
         }
 
         IntStream boundaries =
@@ -57,11 +52,11 @@ class AccountHistoryTest {
     }
 
     /** The amount of each movement equals its index. */
-    private static void assertPage(MovementPage page, long expectedIndex, long expectedCount) {
+    private static void assertPage(StoredMovementPage page, long expectedIndex, long expectedCount) {
         assertThat(page.newestIndex()).isEqualTo(expectedIndex);
         assertThat(page.netAmount()).isEqualTo(expectedIndex * (expectedIndex + 1) / 2);
         assertThat(page.entries())
-                .map(entry -> entry.movement().amount())
+                .map(entry -> entry.movement().getSignedAmount())
                 .isEqualTo(Stream.iterate(expectedIndex, index -> index - 1)
                         .limit(expectedCount)
                         .toList());

@@ -1,0 +1,47 @@
+package org.signonce.ledger.state;
+
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.api.ledger.AccountMovement;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** An account's movement as the history file holds it. */
+sealed interface StoredMovement extends Encodable {
+    long getSignedAmount();
+
+    static StoredMovement readFrom(ByteReader reader, PublicKey account) {
+        return reader.readBoolean()
+                ? new Payment(reader.readVarint(), reader.readVarint(), SnapshotParts.readInt(reader))
+                : new Inline(AccountMovement.readFrom(reader, account));
+    }
+
+    /** Refers to the certificate in the log, because a copy of its spend would be five times as large. */
+    record Payment(long amount, long logPosition, int bundleIndex) implements StoredMovement {
+        @Override
+        public long getSignedAmount() {
+            return amount;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeBoolean(true)
+                    .writeVarint(amount)
+                    .writeVarint(logPosition)
+                    .writeVarint(bundleIndex);
+        }
+    }
+
+    record Inline(AccountMovement movement) implements StoredMovement {
+        @Override
+        public long getSignedAmount() {
+            return movement.getSignedAmount();
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            movement.writeTo(writer.writeBoolean(false));
+        }
+    }
+}
