@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Decides whether this process uses {@link VectorBatchVerifier}. Vector API code is hundreds of times slower until the
  * optimizing compiler has compiled it, and stays so without that compiler or without wide vectors. So a background thread
- * runs it, at growing intervals, until it is measurably faster than single verification. Results never depend on this.
+ * runs it until it is measurably faster than single verification. Results never depend on this.
  */
 final class VectorWarmUp {
     /** A process that verifies fewer signatures in batches never pays for the compilation. */
@@ -19,6 +19,10 @@ final class VectorWarmUp {
     private static final int SAMPLE_SIZE = 32;
     private static final long FIRST_DELAY_NANOS = 5_000_000L;
     private static final long LAST_DELAY_NANOS = 600_000_000_000L;
+
+    /** The compilation takes the warm-up thread under 1 s of CPU time, on a processor that can profit from it. */
+    private static final long CPU_BUDGET_NANOS = 4_000_000_000L;
+
     private static final AtomicLong DEMAND = new AtomicLong();
 
     private static volatile boolean complete;
@@ -43,10 +47,8 @@ final class VectorWarmUp {
 
     private static void measureUntilFaster() {
         // Without the instruction, each fused multiply-add goes through BigDecimal and one round takes seconds.
-        if (ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("UseFMA")
-                .getValue()
-                .equals("false")) {
+        if (getVmOption("UseFMA").equals("false")
+                || !getVmOption("TieredStopAtLevel").equals("4")) {
             return;
         }
         SigningKey key = SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]);
@@ -54,7 +56,8 @@ final class VectorWarmUp {
         List<SignedDigest> sample = Collections.nCopies(SAMPLE_SIZE, signature);
         VectorBatchVerifier verifier = new VectorBatchVerifier();
         long bestSingleNanos = Long.MAX_VALUE;
-        for (long delayNanos = FIRST_DELAY_NANOS; delayNanos < LAST_DELAY_NANOS; delayNanos += delayNanos / 4) {
+        long delayNanos = FIRST_DELAY_NANOS;
+        while (delayNanos < LAST_DELAY_NANOS) {
             for (SignedDigest entry : sample) {
                 bestSingleNanos = Math.min(bestSingleNanos, measureNanos(entry::verify));
             }
@@ -63,7 +66,23 @@ final class VectorWarmUp {
                 return;
             }
             LockSupport.parkNanos(delayNanos);
+            delayNanos = getNextDelayNanos(
+                    delayNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
         }
+    }
+
+    /**
+     * The delay grows only once {@code usedCpuNanos} exceeds the budget. Code that runs at growing intervals from the
+     * start may never reach the compiler's thresholds, which rise while a busy process has a long compile queue.
+     */
+    static long getNextDelayNanos(long delayNanos, long usedCpuNanos) {
+        return usedCpuNanos < CPU_BUDGET_NANOS ? delayNanos : 2 * delayNanos;
+    }
+
+    private static String getVmOption(String name) {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption(name)
+                .getValue();
     }
 
     private static long measureNanos(java.util.function.BooleanSupplier verification) {
