@@ -43,7 +43,7 @@ public final class Partition {
                         .mirror());
         Storage storage = environment.getStorage();
         history = new HistoryFile(storage.getDisk(), storage.createIoQueue());
-        snapshots = new SnapshotStore(storage, getParameters().networkId(), log, history, snapshotIntervalBytes);
+        snapshots = new SnapshotStore(environment, getParameters().networkId(), log, history, snapshotIntervalBytes);
         state = createEmptyState();
     }
 

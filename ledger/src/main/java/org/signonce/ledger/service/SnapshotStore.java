@@ -1,6 +1,7 @@
 package org.signonce.ledger.service;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.SnapshotWriter;
 import org.signonce.runtime.storage.Storage;
@@ -37,7 +39,10 @@ final class SnapshotStore {
 
     /** Table chunks are written in groups of about this size. */
     private static final int GROUP_BYTES = 1 << 20;
+    /** Limits a snapshot to about 50 MB/s, so that it does not delay the fsyncs of the log or of other processes. */
+    private static final Duration GROUP_DELAY = Duration.ofMillis(20);
 
+    private final Environment environment;
     private final Storage storage;
     private final NetworkId networkId;
     private final MirroredLog log;
@@ -47,8 +52,10 @@ final class SnapshotStore {
     private long lastSizeBytes;
     private boolean isSaving;
 
-    SnapshotStore(Storage storage, NetworkId networkId, MirroredLog log, HistoryFile history, long minIntervalBytes) {
-        this.storage = storage;
+    SnapshotStore(
+            Environment environment, NetworkId networkId, MirroredLog log, HistoryFile history, long minIntervalBytes) {
+        this.environment = environment;
+        this.storage = environment.getStorage();
         this.networkId = networkId;
         this.log = log;
         this.history = history;
@@ -123,7 +130,7 @@ final class SnapshotStore {
             bytes.position(bytes.position() + chunk.length * Long.BYTES);
         }
         lastSizeBytes += groupBytes;
-        writer.write(bytes.array(), () -> writeChunks(writer, chunks, rest));
+        writer.write(bytes.array(), () -> environment.schedule(GROUP_DELAY, () -> writeChunks(writer, chunks, rest)));
     }
 
     private void writeRest(SnapshotWriter writer, ByteWriter rest, int offset) {

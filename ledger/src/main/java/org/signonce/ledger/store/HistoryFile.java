@@ -29,7 +29,7 @@ public final class HistoryFile {
     private static final int READ_AHEAD_BYTES = 256;
 
     /** Regular syncs keep the writeback of this file from delaying the fsyncs of the log. */
-    private static final int SYNC_INTERVAL_BYTES = 8 << 20;
+    private static final int SYNC_INTERVAL_BYTES = 2 << 20;
 
     private final Disk disk;
     private final DiskFile file;
