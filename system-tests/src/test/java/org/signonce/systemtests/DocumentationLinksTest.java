@@ -3,12 +3,15 @@ package org.signonce.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -42,6 +45,21 @@ class DocumentationLinksTest {
                         .contains(pathAndAnchor[1]);
             }
         }
+    }
+
+    @Test
+    void everyTestThatTheGuaranteesNameExists() throws IOException {
+        List<String> fileNames = new ArrayList<>();
+        try (DirectoryStream<Path> modules = Files.newDirectoryStream(Path.of(".."), module -> Files.isDirectory(module.resolve("src/test")))) {
+            for (Path module : modules) {
+                try (Stream<Path> files = Files.walk(module.resolve("src/test"))) {
+                    files.forEach(file -> fileNames.add(file.getFileName().toString()));
+                }
+            }
+        }
+        assertThat(findMatches(Pattern.compile("`(\\w+Test)`"), Path.of("..", "docs", "guarantees.md")))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(fileNames).contains(name + ".java"));
     }
 
     private static List<String> findMatches(Pattern pattern, Path page) throws IOException {
