@@ -93,3 +93,54 @@ At 5fba903, one run each, with no violation and nothing unsettled. `chaos` with 
 success ratio of 1.0. So had `races`, with a p99 of 35.6 ms against 27.1 ms without cheating: 1.31 times, where the target is 1.2.
 The races raise the total CPU by 58% and watchtowers' fourfold; that was not profiled further. Five of that run's 1,355 failed
 honest taps stayed stranded.
+
+# The second audit
+
+Its scope was what the first had skimmed or left out: the guarantor, the watchtower, the log and snapshot code, the HTTP
+API, the console and the TypeScript SDK. The auditor wrote none of that code. The audit against the libraries' sources is
+in [library-audit.md](library-audit.md).
+
+## Can each promise's test fail?
+
+[scripts/mutations.py](scripts/mutations.py) removes one check at a time and runs the tests that docs/guarantees.md named
+for it. **Ten of the first 60 mutations survived.** The code was right in all ten cases, but nothing would have noticed a
+regression. Most matter only together with a second fault, which random scenarios rarely produce. Each now has a direct
+test (`VotePreconditionTest`, `AcceptancePreconditionTest`, `WatchtowerNodeTest`).
+
+| Role | Check that could be removed |
+|---|---|
+| Guarantor | The primary waits for its own `fsync`; a backup compares its incarnation; a lock is deleted only below the committed floor; a reopened shard demands proofs |
+| Gateway | The peer's `fsync`; acceptance needs two copies; the time rule at the moment of acceptance; the 6% growth of the time bound; a conviction during a round |
+| Watchtower | Evidence is durable before it is published |
+
+The conservation check of a batch had no test either. The checker depends on no other module. Two of its 32 violation
+codes had no test, and it counted repeated evidence towards the feed's limit, which could have excused missing evidence.
+
+## Found by reading
+
+| Finding | Consequence | Result |
+|---|---|---|
+| A watchtower indexed valid votes of any key from anonymous callers, and compares a spend with every overlapping entry | By calculation, about 30 reports of 1,024 overlapping spends fill the heap, which ends P2's evidence | Fixed: only registered, unconvicted operators, one vote each |
+| The TypeScript wallet reported a second gateway's refusal as final, and sent a refused transfer again in `synchronize` | "Refused", yet the money moved. The first audit had fixed the same defect in the Java wallet | Fixed |
+| One API key could not be revoked, and a terminal's key reverses any of its payments | A leaked key could take back a terminal's sales until all keys were replaced | Fixed: `merchant revoke-key` |
+| Refund IDs with unpaired surrogates all hashed as `?` | A second refund was acknowledged and not paid | Fixed: refused |
+| Gateways in the fault wrapper served no HTTP | No fault run could cover the API | Fixed |
+| Ctrl-C before the demo's script had ended left its directory | | Fixed |
+| An anonymous vote report may hold about 40,000 signatures | Seconds of one worker, during which evidence can wait | Documented, not fixed |
+
+For revocation, a list of revoked tokens was rejected: tokens are derived from the holder, so the replacement would have
+needed a new terminal ID and could not have reversed the old key's pending taps. The token now also covers the holder's
+revocation count. The wire format and the tokens of unrevoked keys are unchanged.
+
+Nothing was found in the guarantor's sealing, copying and forgetting, in the log's recovery, or in the console. Suspected and
+found safe: extreme cursors, heights and spend IDs in HTTP requests, whose exceptions would halt the gateway; and lock keys
+that are truncated to 128 bits, since a colliding lock has no proof that a receiver accepts.
+
+## HTTP and TypeScript clients under faults
+
+`ClientFaultTest` runs 16 HTTP terminals and a TypeScript process beside a workload. The process is killed after every few
+dozen acceptances. The test fails if the TypeScript terminal does not resume its reversals. Its first version did not
+notice a gateway that answered "accepted" after its own timeout, because the terminal had always given up by then; the two
+timeouts are now drawn independently, and it does.
+
+The HTTP, TypeScript, console, packaging, guide and quick-start tests passed pinned to two shared cores at 209d24f.

@@ -50,7 +50,8 @@ class DocumentationLinksTest {
     @Test
     void everyTestThatTheGuaranteesNameExists() throws IOException {
         List<String> fileNames = new ArrayList<>();
-        try (DirectoryStream<Path> modules = Files.newDirectoryStream(Path.of(".."), module -> Files.isDirectory(module.resolve("src/test")))) {
+        try (DirectoryStream<Path> modules =
+                Files.newDirectoryStream(Path.of(".."), module -> Files.isDirectory(module.resolve("src/test")))) {
             for (Path module : modules) {
                 try (Stream<Path> files = Files.walk(module.resolve("src/test"))) {
                     files.forEach(file -> fileNames.add(file.getFileName().toString()));

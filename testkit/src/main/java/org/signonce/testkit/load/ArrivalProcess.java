@@ -79,7 +79,8 @@ final class ArrivalProcess {
             double rampMs = Math.min(MAX_RAMP_MS, warmupMs * RAMP_SHARE);
             double progress = Math.clamp((warmupMs + timeMs) / rampMs, 0.0, 1.0);
             double geometricShare = Math.pow(INITIAL_WARMUP_SHARE, 1 - progress / GEOMETRIC_SHARE);
-            return traffic.phases().getFirst().ratePerSecond() * Math.max(INITIAL_WARMUP_SHARE, Math.min(progress, geometricShare));
+            return traffic.phases().getFirst().ratePerSecond()
+                    * Math.max(INITIAL_WARMUP_SHARE, Math.min(progress, geometricShare));
         }
         long phaseEndMs = 0;
         for (Phase phase : traffic.phases()) {
