@@ -75,7 +75,7 @@ def run_case(case):
 
 
 def is_sampled(progress_line):
-    return progress_line.startswith(("10 s:", "20 s:"))
+    return progress_line.split()[:2] in (["10", "s:"], ["20", "s:"])
 
 
 if __name__ == "__main__":

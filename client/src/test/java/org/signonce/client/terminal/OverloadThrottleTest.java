@@ -12,6 +12,10 @@ class OverloadThrottleTest {
     private static final int CAPACITY_PER_MILLI = 10;
     private static final int BASE_LATENCY_MILLIS = 30;
     private static final int TIMEOUT_MILLIS = 300;
+    private static final int ONSET_MILLIS = 3_000;
+
+    /** A second of work. The gateway bounds its payments in flight, and the rest occupy nothing. */
+    private static final int MAX_ABANDONED_COUNT = 1_000 * CAPACITY_PER_MILLI;
 
     private final OverloadThrottle throttle = new OverloadThrottle();
     private final ArrayDeque<Long> undecidedStartTimes = new ArrayDeque<>();
@@ -22,7 +26,7 @@ class OverloadThrottleTest {
 
     @Test
     void goodputHoldsAtThreeTimesCapacityAndServiceRecovers() {
-        countAcceptedTaps(3 * CAPACITY_PER_MILLI, 12_000);
+        countAcceptedTaps(3 * CAPACITY_PER_MILLI, ONSET_MILLIS + 2_000);
 
         assertThat(countAcceptedTaps(3 * CAPACITY_PER_MILLI, 5_000)).isGreaterThan(5_000 * CAPACITY_PER_MILLI * 9 / 10);
 
@@ -64,7 +68,7 @@ class OverloadThrottleTest {
                 }
             }
             while (tryDecideOldest(TIMEOUT_MILLIS, PaymentOutcome.TIMED_OUT)) {
-                abandonedCount++;
+                abandonedCount = Math.min(abandonedCount + 1, MAX_ABANDONED_COUNT);
             }
         }
         return acceptedCount;

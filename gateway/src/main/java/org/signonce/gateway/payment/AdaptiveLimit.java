@@ -87,7 +87,7 @@ final class AdaptiveLimit {
 
     /** Returns whether a payment has lost most of its time already, and has less than recent payments took. */
     boolean isTimeoutTooShort(long nowMillis, long timeoutMillis) {
-        return timeoutMillis < Math.min(minLatencyMillis, SLOW_SHARE * config.deadlineMillis())
+        return timeoutMillis < Math.min(minLatencyMillis, (long) (SLOW_SHARE * config.deadlineMillis()))
                 && nowMillis - window.startMillis < 2 * WINDOW_MILLIS;
     }
 
