@@ -17,6 +17,7 @@ final class AccountBook {
         long requestedAmount;
         long paidAmount;
         long lastRequestHeight;
+        long lastPaymentHeight;
     }
 
     private final CheckContext context;
@@ -44,8 +45,16 @@ final class AccountBook {
         debt.lastRequestHeight = Math.max(debt.lastRequestHeight, height);
     }
 
-    void addRefundPayment(Bytes32 spendId, long amount) {
-        refundsBySpend.computeIfAbsent(spendId, _ -> new RefundDebt()).paidAmount += amount;
+    void addRefundPayment(Bytes32 spendId, long height, long amount) {
+        RefundDebt debt = refundsBySpend.computeIfAbsent(spendId, _ -> new RefundDebt());
+        debt.paidAmount += amount;
+        debt.lastPaymentHeight = Math.max(debt.lastPaymentHeight, height);
+    }
+
+    /** Returns the batch that completed the refunds of a spend. An unpaid one counts as paid when it is due. */
+    long getRefundHeight(Bytes32 spendId) {
+        RefundDebt debt = refundsBySpend.getOrDefault(spendId, new RefundDebt());
+        return Math.max(debt.lastRequestHeight + 1, debt.lastPaymentHeight);
     }
 
     void checkAccounts() {

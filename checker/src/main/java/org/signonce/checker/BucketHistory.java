@@ -29,8 +29,6 @@ import org.signonce.checker.wire.SpendFields;
 /** Joins the events of one bucket's owners by spend and by lock, and reports what a single event shows to be wrong. */
 final class BucketHistory {
     private static final RecordType[] RECORD_TYPES = RecordType.values();
-    private static final SenderKind[] SENDER_KINDS = SenderKind.values();
-    private static final TapOutcome[] TAP_OUTCOMES = TapOutcome.values();
 
     final Map<Bytes32, SpendHistory> spends = new HashMap<>();
     final Map<Bytes32, LockHistory> locks = new HashMap<>();
@@ -71,7 +69,7 @@ final class BucketHistory {
         SpendHistory history = getSpend(SpendFields.read(HistoryReader.readByteString(fields), hasher));
         recordedOwners.add(history.spend.owner());
         switch (type) {
-            case TAP -> addTap(history, fields);
+            case TAP -> addTap(history, TapRecord.read(fields));
             case VOTE -> history.voterMask |= getMemberBit(history, EventRouter.readKey(fields));
             case PROBE -> addProbe(history, EventRouter.readKey(fields), fields.get() == 1);
             case CERTIFICATE -> history.addShownVotes(fields.getLong(), fields.getLong());
@@ -85,15 +83,17 @@ final class BucketHistory {
         }
     }
 
-    private void addTap(SpendHistory history, ByteBuffer fields) {
-        long price = fields.getLong();
-        SenderKind sender = SENDER_KINDS[fields.get()];
-        TapOutcome outcome = TAP_OUTCOMES[fields.get()];
-        long voterMask = fields.getLong();
-        history.addShownVotes(voterMask, fields.getLong());
+    private void addTap(SpendHistory history, TapRecord tap) {
+        long price = tap.price();
+        SenderKind sender = tap.sender();
+        long voterMask = tap.voterMask();
+        history.addShownVotes(voterMask, tap.timeMs());
         findings.addCount("taps", 1);
-        if (outcome != TapOutcome.ACCEPTED) {
-            history.hasFailedHonestTap |= sender == SenderKind.HONEST && outcome != TapOutcome.PENDING;
+        if (tap.outcome() != TapOutcome.ACCEPTED) {
+            if (sender == SenderKind.HONEST && tap.outcome() != TapOutcome.PENDING) {
+                history.hasFailedHonestTap = true;
+                history.failureTimeMs = Math.max(history.failureTimeMs, tap.timeMs());
+            }
             return;
         }
         history.acceptedTapCount++;
@@ -141,7 +141,7 @@ final class BucketHistory {
                 getSpend(refund.spend()).refundOrdered += refund.amount();
             }
             case RefundRequest request -> accounts.addRefundRequest(request.spendId(), height, request.amount());
-            case RefundPayment payment -> accounts.addRefundPayment(payment.spendId(), payment.amount());
+            case RefundPayment payment -> accounts.addRefundPayment(payment.spendId(), height, payment.amount());
             case Reclaim reclaim -> addReclaim(reclaim, height, order);
             case LockCredit(var created) -> {
                 LockHistory lock = getLock(created.id());

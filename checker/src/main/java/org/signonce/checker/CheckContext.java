@@ -9,6 +9,7 @@ record CheckContext(
         EvidenceIndex evidence,
         ClaimBook claims,
         LedgerChecker ledger,
+        ReturnDeadlines deadlines,
         Findings findings) {
 
     static CheckContext create(NetworkFacts facts) {
@@ -19,6 +20,7 @@ record CheckContext(
                 new EvidenceIndex(),
                 new ClaimBook(),
                 new LedgerChecker(facts, findings),
+                new ReturnDeadlines(facts),
                 findings);
     }
 

@@ -7,6 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.history.HistoryReader;
 import org.signonce.checker.history.RecordType;
+import org.signonce.checker.history.SenderKind;
+import org.signonce.checker.history.TapOutcome;
 import org.signonce.checker.wire.BatchFields;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.DomainHasher;
@@ -67,11 +69,14 @@ final class EventRouter {
         switch (type) {
             case TAP, VOTE, PROBE, CERTIFICATE, SPEND_RECEIPT, REVERSAL_RECEIPT, REFUND -> {
                 Bytes32 owner = SpendFields.peekOwner(HistoryReader.readByteString(fields.duplicate()));
+                if (type == RecordType.TAP && isFirstPass) {
+                    countTap(fields.duplicate());
+                }
                 buckets.addEvent(owner, type.ordinal(), 0, 0, fields);
             }
             case RECLAIM_RECEIPT -> buckets.addEvent(readKey(fields.duplicate()), type.ordinal(), 0, 0, fields);
             case LEDGER_PAGE -> routePage(block, fields);
-            case EVIDENCE, EQUIVOCATOR, LEDGER_HEADER, INVALID_REQUEST -> {
+            case EVIDENCE, EQUIVOCATOR, LEDGER_HEADER, INVALID_REQUEST, SEAL, OUTAGE -> {
                 if (isFirstPass) {
                     addNetworkRecord(type, fields);
                 }
@@ -79,21 +84,35 @@ final class EventRouter {
         }
     }
 
+    /** An aborted tap says nothing about the network. */
+    private void countTap(ByteBuffer fields) {
+        int committeeId = SpendFields.peekCommitteeId(HistoryReader.readByteString(fields));
+        TapRecord tap = TapRecord.read(fields);
+        if (tap.sender() == SenderKind.HONEST && tap.outcome() != TapOutcome.ABORTED) {
+            context.deadlines().addHonestTap(committeeId, tap.timeMs(), tap.outcome() == TapOutcome.ACCEPTED);
+        }
+    }
+
     private void addNetworkRecord(RecordType type, ByteBuffer fields) {
-        if (type == RecordType.EQUIVOCATOR) {
-            context.committees().addEquivocator(readKey(fields));
-        } else if (type == RecordType.INVALID_REQUEST) {
-            CharSequence description = StandardCharsets.UTF_8.decode(HistoryReader.readByteString(fields));
-            context.findings().addCount("invalid_requests", 1);
-            if (fields.get() == 1) {
-                context.findings().addViolation(Check.INVALID_REQUEST_ACCEPTED, "accepted: %s", description);
+        switch (type) {
+            case EQUIVOCATOR -> context.committees().addEquivocator(readKey(fields));
+            case INVALID_REQUEST -> {
+                CharSequence description = StandardCharsets.UTF_8.decode(HistoryReader.readByteString(fields));
+                context.findings().addCount("invalid_requests", 1);
+                if (fields.get() == 1) {
+                    context.findings().addViolation(Check.INVALID_REQUEST_ACCEPTED, "accepted: %s", description);
+                }
             }
-        } else if (type == RecordType.LEDGER_HEADER) {
-            context.ledger().addBatch(BatchFields.read(HistoryReader.readByteString(fields), hasher));
-        } else {
-            SpendFields first = SpendFields.read(HistoryReader.readByteString(fields), hasher);
-            SpendFields second = SpendFields.read(HistoryReader.readByteString(fields), hasher);
-            context.evidence().addEvidence(first, second, readKey(fields), fields.get() == 1, fields.getLong());
+            case SEAL -> context.deadlines().addSeal(fields.getLong(), fields.getLong());
+            case OUTAGE -> context.deadlines().addOutage(fields.getLong(), fields.getLong());
+            case LEDGER_HEADER ->
+                context.ledger().addBatch(BatchFields.read(HistoryReader.readByteString(fields), hasher));
+            case EVIDENCE -> {
+                SpendFields first = SpendFields.read(HistoryReader.readByteString(fields), hasher);
+                SpendFields second = SpendFields.read(HistoryReader.readByteString(fields), hasher);
+                context.evidence().addEvidence(first, second, readKey(fields), fields.get() == 1, fields.getLong());
+            }
+            default -> throw new IllegalStateException("record type " + type + " does not concern the whole network");
         }
     }
 
@@ -126,6 +145,8 @@ final class EventRouter {
             Bytes32 lockId = spend.payeeLockId();
             if (outcome == SpendOutcome.SETTLED && lockId != null) {
                 buckets.addEvent(spend.payee(), EXPECTED_LOCK, height, order, ByteBuffer.wrap(lockId.toByteArray()));
+            } else if (outcome == SpendOutcome.RETURNED && isFirstPass) {
+                context.deadlines().addReturn(spend.committeeId(), height);
             }
         } else if (isFirstPass) {
             addNetworkEntry(entry);

@@ -26,8 +26,12 @@ final class EvidenceIndex {
             invalidEvidence.add("spends %s and %s against operator %s".formatted(first.id(), second.id(), operator));
             return;
         }
-        timesMs.merge(new Equivocation(operator, Set.of(first.id(), second.id())), timeMs, Math::min);
-        entryCounts.merge(operator, 1, Integer::sum);
+        Equivocation equivocation = new Equivocation(operator, Set.of(first.id(), second.id()));
+        if (timesMs.putIfAbsent(equivocation, timeMs) == null) {
+            entryCounts.merge(operator, 1, Integer::sum);
+        } else {
+            timesMs.merge(equivocation, timeMs, Math::min);
+        }
     }
 
     /** Returns when evidence of these two votes first arrived, or {@link #NEVER}. */

@@ -160,7 +160,7 @@ final class SettlementChecker {
         }
     }
 
-    /** The shopper's net debit is zero. A range that no certificate consumed comes back with the lock's reclaim. */
+    /** The shopper's net debit is zero. */
     private void checkFailedTap(SpendHistory history) {
         SpendFields spend = history.spend;
         if (history.isPayeeCredited() && history.refundOrdered < spend.amount()) {
@@ -170,19 +170,53 @@ final class SettlementChecker {
                     spend.id(),
                     spend.amount() - history.refundOrdered);
         }
-        if (!history.hasFailedHonestTap) {
+        if (history.hasFailedHonestTap) {
+            findings.addCount("failed_honest_taps", 1);
+            checkReturn(history);
+        }
+    }
+
+    /** An honest shopper's money is back before the run ends, and by the deadline if the history gives one. */
+    private void checkReturn(SpendHistory history) {
+        SpendFields spend = history.spend;
+        long deadline = context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMs, false);
+        if (!history.hasConsumedInputs()) {
+            if (!isExpiring(spend, Math.min(deadline, context.ledger().getLastHeight()))) {
+                findings.addViolation(
+                        Check.FAILED_TAP_STRANDED,
+                        "the money of spend %s (%s, reversal batch %d) is not back in batch %d",
+                        spend.id(),
+                        spend.inputs(),
+                        history.reversalHeight,
+                        context.ledger().getLastHeight());
+            }
             return;
         }
-        findings.addCount("failed_honest_taps", 1);
-        if (!history.hasConsumedInputs()) {
-            findings.addCount("failed_honest_taps_stranded", 1);
-        } else if (history.reversalHeight >= 0) {
-            // A refund is paid one batch after its reversal. The batch that holds the reversal counts as the first.
-            long returnHeight = history.isVoided ? history.settlementHeight : history.reversalHeight + 1;
-            long batchCount = returnHeight - history.reversalHeight + 1;
-            findings.addCount("max_failed_tap_return_batches", batchCount);
-            findings.addCount("failed_honest_taps_returned_late", batchCount > 2 ? 1 : 0);
+        if (history.reversalHeight < 0) {
+            return;
         }
+        long returnHeight = history.isVoided ? history.settlementHeight : bucket.accounts.getRefundHeight(spend.id());
+        findings.addCount("max_failed_tap_return_batches", returnHeight - history.reversalHeight + 1);
+        findings.addCount("failed_honest_taps_with_deadline", deadline == ReturnDeadlines.NO_DEADLINE ? 0 : 1);
+        if (returnHeight > deadline) {
+            findings.addViolation(
+                    Check.FAILED_TAP_RETURNED_LATE,
+                    "the money of spend %s (reversal batch %d) is back in batch %d, expected batch %d",
+                    spend.id(),
+                    history.reversalHeight,
+                    returnHeight,
+                    deadline);
+        } else if (returnHeight > context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMs, true)) {
+            findings.addCount("failed_honest_taps_delayed_by_backlog", 1);
+        }
+    }
+
+    /** Guarantors do not vote within the settlement margin, so such a spend's coins return with the reclaim. */
+    private boolean isExpiring(SpendFields spend, long height) {
+        long limitMs = context.facts().getLedgerTimeMs(height) + context.facts().settlementMarginMs();
+        return spend.inputs().stream()
+                .map(range -> bucket.getLock(range.lockId()).lock)
+                .anyMatch(lock -> lock != null && lock.terms().fallbackTimeMs() < limitMs);
     }
 
     private void checkLock(Bytes32 lockId, LockHistory history) {

@@ -15,6 +15,8 @@ final class SpendHistory {
     /** A terminal ended a tap without accepting it, and is known to have reversed it or to be obliged to. */
     boolean hasFailedHonestTap;
 
+    long failureTimeMs;
+
     boolean hasReversalReceipt;
     boolean isRefundRequested;
     boolean isRefundAcknowledged;

@@ -20,11 +20,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.checker.TestHistory.TestLock;
 import org.signonce.checker.TestHistory.TestSpend;
 import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
 import org.signonce.checker.wire.BatchFields.Totals;
+import org.signonce.checker.wire.Bytes32;
 
 /** Each test adds one flaw to a correct history, and expects exactly the violations that describe it. */
 class HistoryCheckerTest {
@@ -146,6 +149,16 @@ class HistoryCheckerTest {
         }
 
         @Test
+        void repeatsOfOtherEvidenceDoNotExcuseMissingEvidence() throws Exception {
+            showSecondCertificate();
+            TestSpend other = history.createSpend(lock, 0, 1);
+            for (int count = 0; count < 20_000; count++) {
+                history.writer.recordEvidence(paid.bytes(), other.bytes(), getOperatorKey(2), true, 0);
+            }
+            expectViolations(Check.EVIDENCE_MISSING);
+        }
+
+        @Test
         void reportsASecondCertificateWithoutEquivocators() throws Exception {
             history.settleSpend(conflicting, CLAIMED, SECOND_QUORUM);
             expectViolations(Check.DOUBLE_CERTIFICATE, Check.DOUBLE_SIGNATURE);
@@ -260,6 +273,120 @@ class HistoryCheckerTest {
         }
     }
 
+    /** Batch h is sealed at h * 10 s. The tap fails during batch 3, so the first whole batches after it are 4 and 5. */
+    @Nested
+    class FailedTapDeadline {
+        private TestLock lastingLock;
+        private TestSpend failed;
+
+        @BeforeEach
+        void failTap() throws Exception {
+            lastingLock = history.fundLock(1_000, 100_000);
+            history.sealUntilOpen(3);
+            failed = history.createSpend(lastingLock, 0, 10);
+            history.recordTap(failed, TapOutcome.TIMED_OUT, 25_000);
+        }
+
+        private void voidTap(TestSpend spend) {
+            history.ledger.addEntry(6, 7, 0, spend.bytes());
+        }
+
+        private void returnMoney(long height) throws Exception {
+            voidTap(failed);
+            history.sealUntilOpen(height);
+            history.settleSpend(failed, RETURNED, FIRST_QUORUM);
+        }
+
+        private void recordSeals(long stalledHeight) {
+            for (long height = 1; height <= 10; height++) {
+                history.writer.recordSeal(height, height * 10_000 + (height >= stalledHeight ? 3_000 : 0));
+            }
+        }
+
+        @Test
+        void reportsMoneyThatIsNotBackAtTheEnd() throws Exception {
+            voidTap(failed);
+            expectViolations(Check.FAILED_TAP_STRANDED);
+        }
+
+        @Test
+        void leavesASpendInsideTheSettlementMarginToTheReclaim() throws Exception {
+            returnMoney(FALLBACK_HEIGHT - 1);
+            history.recordTap(next, TapOutcome.REFUSED, 45_000);
+            expectViolations();
+        }
+
+        @ParameterizedTest
+        @CsvSource({"none, 5", "abort, 5", "rare_failure, 5", "outage, 6", "failures, 6", "stall, 6"})
+        void allowsAReturnInTheSecondAvailableBatch(String eventInBatch4, long deadline) throws Exception {
+            recordEvent(eventInBatch4);
+            returnMoney(deadline);
+            assertThat(expectViolations().counts().get("failed_honest_taps_with_deadline"))
+                    .isPositive();
+        }
+
+        @ParameterizedTest
+        @CsvSource({"none, 5", "abort, 5", "rare_failure, 5", "outage, 6", "failures, 6", "stall, 6"})
+        void reportsAReturnAfterTheSecondAvailableBatch(String eventInBatch4, long deadline) throws Exception {
+            recordEvent(eventInBatch4);
+            returnMoney(deadline + 1);
+            expectViolations(Check.FAILED_TAP_RETURNED_LATE);
+        }
+
+        @Test
+        void reportsALateRefund() throws Exception {
+            recordEvent("none");
+            history.settleSpend(failed, SETTLED, FIRST_QUORUM);
+            history.sealUntilOpen(5);
+            history.reverseSettledSpend(failed);
+            history.sealUntilOpen(6);
+            history.payRefund(failed);
+            expectViolations(Check.FAILED_TAP_RETURNED_LATE);
+        }
+
+        @ParameterizedTest
+        @CsvSource({"20000, true", "20001, false"})
+        void countsABatchUnlessItReturnsALargeBacklog(int returnCount, boolean isLate) throws Exception {
+            recordEvent("none");
+            history.sealUntilOpen(4);
+            for (int index = 0; index < returnCount; index++) {
+                TestSpend other = history.createSpend(lastingLock, 1_000 + index, 1);
+                voidTap(other);
+                history.settleSpend(other, RETURNED, FIRST_QUORUM);
+            }
+            returnMoney(6);
+            if (isLate) {
+                expectViolations(Check.FAILED_TAP_RETURNED_LATE);
+            } else {
+                assertThat(expectViolations().counts()).containsEntry("failed_honest_taps_delayed_by_backlog", 1L);
+            }
+        }
+
+        private void recordEvent(String event) {
+            recordSeals(event.equals("stall") ? 4 : Long.MAX_VALUE);
+            switch (event) {
+                case "outage" -> history.writer.recordOutage(35_000, 35_100);
+                case "abort" -> recordTaps(0, TapOutcome.ABORTED);
+                case "rare_failure" -> recordTaps(99, TapOutcome.REFUSED);
+                case "failures" -> recordTaps(98, TapOutcome.REFUSED);
+                default -> {}
+            }
+        }
+
+        /** Records accepted taps and one other in the same second of batch 4. The other's money returns at once. */
+        private void recordTaps(int acceptedCount, TapOutcome otherOutcome) {
+            for (int index = 0; index <= acceptedCount; index++) {
+                TestSpend spend = history.createSpend(lastingLock, 100 + index, 1);
+                boolean isAccepted = index < acceptedCount;
+                history.recordTap(spend, isAccepted ? TapOutcome.ACCEPTED : otherOutcome, 35_000);
+                if (!isAccepted) {
+                    voidTap(spend);
+                }
+                history.settleSpend(spend, isAccepted ? SETTLED : RETURNED, FIRST_QUORUM);
+            }
+        }
+    }
+
     @Nested
     class ExactlyOnce {
         @Test
@@ -278,6 +405,22 @@ class HistoryCheckerTest {
         void reportsASettlementBeyondTheEndOfTheLock() throws Exception {
             history.settleSpend(history.createSpend(lock, LOCK_AMOUNT - 1, 2), SETTLED, FIRST_QUORUM);
             expectViolations(Check.SETTLED_INVALID_SPEND);
+        }
+
+        @Test
+        void reportsALockThatIsCreatedTwice() throws Exception {
+            byte[] encodedLock = TestEncoder.encodeFields(1, history.createKey(), 0, 1, 5, history.createHash());
+            history.ledger.addEntry(33, encodedLock);
+            history.ledger.addEntry(33, encodedLock);
+            expectViolations(Check.LOCK_CREATED_TWICE, Check.VALUE_NOT_CONSERVED, Check.CREDIT_MISMATCH);
+        }
+
+        @Test
+        void reportsAnOperationThatRanTwice() throws Exception {
+            Bytes32 operationId = history.createHash();
+            history.ledger.addEntry(2, operationId, history.merchant, 5);
+            history.ledger.addEntry(2, operationId, history.merchant, 5);
+            expectViolations(Check.OPERATION_REPEATED);
         }
 
         @Test

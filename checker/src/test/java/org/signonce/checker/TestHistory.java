@@ -68,12 +68,16 @@ final class TestHistory {
     }
 
     TestLock fundLock() {
+        return fundLock(FALLBACK_HEIGHT, LOCK_AMOUNT);
+    }
+
+    TestLock fundLock(long fallbackHeight, long amount) {
         TestKey owner = createKey();
         Bytes32 operationId = createHash();
-        ledger.addEntry(2, createHash(), owner, LOCK_AMOUNT);
-        ledger.addEntry(4, operationId, owner, LOCK_AMOUNT, 1);
+        ledger.addEntry(2, createHash(), owner, amount);
+        ledger.addEntry(4, operationId, owner, amount, 1);
         Bytes32 fundingId = hasher.computeHash("ledger/funding", ByteBuffer.wrap(encodeFields(operationId, 0)));
-        byte[] lock = encodeFields(1, owner, 0, FALLBACK_HEIGHT * TestLedger.INTERVAL_MS, LOCK_AMOUNT, fundingId);
+        byte[] lock = encodeFields(1, owner, 0, fallbackHeight * TestLedger.INTERVAL_MS, amount, fundingId);
         ledger.addEntry(33, lock);
         return new TestLock(
                 owner, LockFields.read(ByteBuffer.wrap(lock), hasher).id());
@@ -87,7 +91,11 @@ final class TestHistory {
     }
 
     void recordTap(TestSpend spend, TapOutcome outcome) {
-        writer.recordTap(spend.bytes(), spend.amount(), SenderKind.HONEST, outcome, 0, 0);
+        recordTap(spend, outcome, 0);
+    }
+
+    void recordTap(TestSpend spend, TapOutcome outcome, long timeMs) {
+        writer.recordTap(spend.bytes(), spend.amount(), SenderKind.HONEST, outcome, 0, timeMs);
     }
 
     void settleSpend(TestSpend spend, int outcome, long voterMask) {

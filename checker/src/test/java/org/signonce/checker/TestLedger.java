@@ -23,7 +23,7 @@ import org.signonce.checker.wire.LedgerEntry;
 /** Seals whatever entries a test adds, right or wrong, into signed batches of one partition. */
 final class TestLedger {
     static final Bytes32 NETWORK_ID = new Bytes32(1, 2, 3, 4);
-    static final long INTERVAL_MS = 1_000;
+    static final long INTERVAL_MS = 10_000;
 
     private final DomainHasher hasher = new DomainHasher(NETWORK_ID);
     private final KeyPair keyPair;

@@ -111,6 +111,16 @@ public final class HistoryWriter implements AutoCloseable {
                 .putInt(pageIndex);
     }
 
+    /** Records when a client learned that the batch at {@code height} is sealed. */
+    public synchronized void recordSeal(long height, long timeMs) {
+        beginRecord(RecordType.SEAL, 16).putLong(height).putLong(timeMs);
+    }
+
+    /** Records a fault during which a quorum, a writable gateway or the ledger may have been unreachable. */
+    public synchronized void recordOutage(long startMs, long endMs) {
+        beginRecord(RecordType.OUTAGE, 16).putLong(startMs).putLong(endMs);
+    }
+
     /** Completes the file. The checker rejects a file that was not closed. */
     @Override
     public synchronized void close() {

@@ -14,5 +14,7 @@ public enum RecordType {
     EQUIVOCATOR,
     LEDGER_HEADER,
     LEDGER_PAGE,
-    INVALID_REQUEST
+    INVALID_REQUEST,
+    SEAL,
+    OUTAGE
 }

@@ -102,10 +102,12 @@ final class CheaterGate implements TerminalObserver {
         return environment.submit(onComplete ->
                 terminals.submit(purchase.tap(), purchase.payment(), tapTimeout, result -> {
                     TapOutcome outcome = TapOutcome.valueOf(result.status().name());
+                    // Only a wallet recovers a spend that the terminal never sent, and these owners run none.
+                    boolean isUnsent = !result.isAccepted() && !result.reversing();
                     recordTap(
                             purchase.payment(),
                             purchase.tap().getInvoice().amount(),
-                            sender,
+                            isUnsent && sender == SenderKind.HONEST ? SenderKind.CHEATING : sender,
                             outcome,
                             0,
                             System.currentTimeMillis());

@@ -52,6 +52,7 @@ public final class BenchRun implements AutoCloseable {
     private final TrafficSpec traffic;
     private final List<Scenario> scenarios;
     private final FaultSchedule faultSchedule;
+    private final AvailabilityRecorder availability;
 
     private BenchRun(RunContext context, BenchOptions options, List<Scenario> extraScenarios) {
         this.context = context;
@@ -62,12 +63,16 @@ public final class BenchRun implements AutoCloseable {
         if (traffic.floodRatePerSecond() > 0) {
             scenarios.add(new FloodingTerminal());
         }
+        this.availability = new AvailabilityRecorder(context);
         this.faultSchedule = new FaultSchedule(
                 context,
                 scenarios.stream()
                         .flatMap(scenario -> scenario.listUnhealthyOperators().stream())
                         .collect(Collectors.toSet()),
-                fault -> scenarios.forEach(scenario -> scenario.onFaultHealed(fault)));
+                fault -> {
+                    availability.recordFault(fault);
+                    scenarios.forEach(scenario -> scenario.onFaultHealed(fault));
+                });
     }
 
     /** Blocks for the whole run. Everything that it started has stopped when it returns or throws. */
@@ -110,6 +115,7 @@ public final class BenchRun implements AutoCloseable {
 
     @Override
     public void close() {
+        availability.stop();
         faultSchedule.close();
     }
 
@@ -126,6 +132,7 @@ public final class BenchRun implements AutoCloseable {
             context.getCluster().startAll(options.progress());
         }
         HonestTraffic honestTraffic = fundWallets();
+        availability.start();
         long startTimeMs = chooseStartTimeMs();
         honestTraffic.start(startTimeMs);
         ResourceUsage usage = runLoad(honestTraffic, startTimeMs);
@@ -135,7 +142,7 @@ public final class BenchRun implements AutoCloseable {
         drainTasks.add(() -> honestTraffic.drain(DRAIN_TIMEOUT));
         context.runTasks(drainTasks);
         var ledgerRecorder = new LedgerRecorder(context);
-        ledgerRecorder.awaitSettlement(hasFailedTaps() ? 2 : 1);
+        ledgerRecorder.awaitSettlement(hasFailedTaps());
         context.runTasks(createTasks(Scenario::finish));
         countExitedNodes();
         ledgerRecorder.recordBatches(options.getHistoryDirectory());
@@ -271,7 +278,6 @@ public final class BenchRun implements AutoCloseable {
         return subjects;
     }
 
-    /** A failed tap's money may take two batches to return. */
     private boolean hasFailedTaps() {
         return !scenarios.isEmpty()
                 || context.getCounters().toSortedMap().keySet().stream().anyMatch(name -> name.endsWith("_taps"));

@@ -32,6 +32,10 @@ final class LedgerRecorder {
     /** A cluster with other clients never becomes idle. */
     private static final Duration MAX_IDLE_WAIT = Duration.ofSeconds(60);
 
+    private static final Duration MAX_BACKLOG_WAIT = Duration.ofMinutes(3);
+    /** The checker's shortest deadline for a failed tap. */
+    private static final Duration MIN_RETURN_WAIT = Duration.ofSeconds(15);
+
     private final RunContext context;
     private final BlockingLedger ledger;
     private final NetworkDirectory directory;
@@ -48,20 +52,30 @@ final class LedgerRecorder {
                 .toList();
     }
 
-    /** Waits until certificates stop arriving and {@code batchCount} further batches are confirmed. */
-    void awaitSettlement(int batchCount) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + MAX_IDLE_WAIT.toNanos();
+    /**
+     * Waits until certificates stop arriving and the next batch is confirmed. Failed taps get one batch more, for their
+     * refunds, and their whole deadline unless every gateway is known to have finished.
+     */
+    void awaitSettlement(boolean hasFailedTaps) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        long startHeight = ledger.fetchSealedHeight();
+        Duration maxWait = hasFailedTaps ? MAX_BACKLOG_WAIT : MAX_IDLE_WAIT;
         Thread.sleep(IDLE_INTERVAL.dividedBy(3));
         long initialCount = countCertificates();
         long previousCount = -1;
         long count = initialCount;
-        while ((count != previousCount || hasQueuedCompletions()) && System.nanoTime() < deadlineNanos) {
+        boolean mayHaveBacklog = hasFailedTaps;
+        while (System.nanoTime() - startNanos < maxWait.toNanos()
+                && (count != previousCount
+                        || (mayHaveBacklog && System.nanoTime() - startNanos < MIN_RETURN_WAIT.toNanos()))) {
             Thread.sleep(IDLE_INTERVAL);
             previousCount = count;
             count = countCertificates();
+            mayHaveBacklog = hasFailedTaps && !areGatewaysDrained();
         }
         context.getCounters().add("certificates_submitted_late", count - initialCount);
-        long height = ledger.fetchSealedHeight() + batchCount;
+        long height =
+                Math.max(ledger.fetchSealedHeight() + (hasFailedTaps ? 2 : 1), mayHaveBacklog ? startHeight + 3 : 0);
         context.getProgress().accept("Waiting for the ledger to confirm batch " + height);
         ledger.awaitConfirmed(LedgerRouting.COORDINATOR_PARTITION, height);
     }
@@ -76,23 +90,25 @@ final class LedgerRecorder {
         context.runTasks(tasks);
     }
 
-    /** Returns whether a gateway on this machine still collects votes to return a reversed tap's money. */
-    private boolean hasQueuedCompletions() {
+    /** Returns whether every gateway runs on this machine and has empty outboxes. */
+    private boolean areGatewaysDrained() {
         LocalCluster cluster = context.getCluster();
         for (NodeSpec gateway : cluster.getDeployment().listNodes(Role.GATEWAY)) {
+            if (cluster.findProcess(gateway).isEmpty()) {
+                return false;
+            }
             try {
-                if (cluster.findProcess(gateway).isPresent()
-                        && Json.parse(gateway.name(), NodeProbe.fetchPage(gateway, "/status"), JsonNode.class)
-                                        .path("completion_entries")
-                                        .asLong()
-                                > 0) {
-                    return true;
+                JsonNode status = Json.parse(gateway.name(), NodeProbe.fetchPage(gateway, "/status"), JsonNode.class);
+                if (status.path("completion_entries").asLong()
+                                + status.path("outbox_entries").asLong()
+                        > 0) {
+                    return false;
                 }
             } catch (IOException notAnswering) {
-                return true;
+                return false;
             }
         }
-        return false;
+        return true;
     }
 
     private long countCertificates() throws InterruptedException {

@@ -1,0 +1,82 @@
+package org.signonce.testkit.bench;
+
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.signonce.checker.history.HistoryWriter;
+import org.signonce.cluster.Role;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.testkit.report.FaultEvent;
+import org.signonce.testkit.workload.FaultSpec;
+import org.signonce.testkit.workload.FaultType;
+
+/** Records when batches were sealed and when faults could block failed taps, which decide those taps' deadlines. */
+final class AvailabilityRecorder {
+    private static final long RETRY_DELAY_SECONDS = 1;
+
+    private final RunContext context;
+    private final HistoryWriter history;
+    private final int partition;
+    private final Set<String> namedNodes;
+    private boolean isStopped;
+
+    AvailabilityRecorder(RunContext context) {
+        this.context = context;
+        this.history = context.createHistoryWriter("availability");
+        this.partition = context.getDirectory()
+                .getLedgerPartitionIndex(context.getKeyRange().start());
+        this.namedNodes = context.getWorkload().faults().listActions().stream()
+                .map(FaultSpec.Action::node)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+    }
+
+    void start() throws InterruptedException {
+        awaitSeal(context.getLedger().fetchSealedHeight() + 1);
+    }
+
+    synchronized void stop() {
+        isStopped = true;
+    }
+
+    /** Records a fault that has just ended, unless it certainly left a quorum, two gateways and the ledger reachable. */
+    void recordFault(FaultEvent fault) {
+        if (fault.type().isReconfiguration() || fault.type() == FaultType.CLOCK_STEP) {
+            return;
+        }
+        Role role = context.getCluster()
+                .getDeployment()
+                .getNode(fault.nodes().getFirst())
+                .role();
+        boolean isNamed = !Collections.disjoint(namedNodes, fault.nodes());
+        if (role == Role.LEDGER
+                || (role == Role.GATEWAY && fault.nodes().size() > 1)
+                || (isNamed && role != Role.WATCHTOWER)) {
+            long nowMs = System.currentTimeMillis();
+            history.recordOutage(nowMs - Math.round((fault.endSeconds() - fault.startSeconds()) * 1_000), nowMs);
+        }
+    }
+
+    private void awaitSeal(long height) {
+        var _ = context.getLedger()
+                .<PartitionStatus>startCall((ledger, callback) -> ledger.awaitSealed(partition, height, callback))
+                .thenAccept(result -> handleSeal(height, result));
+    }
+
+    private synchronized void handleSeal(long height, CallResult<PartitionStatus> result) {
+        if (isStopped) {
+            return;
+        }
+        if (result instanceof CallResult.Success<PartitionStatus>(PartitionStatus status)) {
+            history.recordSeal(status.getSealedHeight(), System.currentTimeMillis());
+            awaitSeal(status.getSealedHeight() + 1);
+        } else {
+            CompletableFuture.delayedExecutor(RETRY_DELAY_SECONDS, TimeUnit.SECONDS)
+                    .execute(() -> awaitSeal(height));
+        }
+    }
+}
