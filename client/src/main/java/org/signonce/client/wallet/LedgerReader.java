@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.signonce.client.Futures;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
@@ -59,6 +61,15 @@ final class LedgerReader {
     /** Waits for the batch after the one that the last refresh saw. */
     CompletableFuture<PartitionStatus> awaitNextBatch() {
         return Futures.call(callback -> ledger.awaitSealed(selectPartition(), sealedHeight + 1, callback));
+    }
+
+    /** Returns those of {@code spends} whose reversal the ledger holds. */
+    CompletableFuture<Set<Spend>> fetchReversedSpends(List<Spend> spends) {
+        return Futures.<List<SpendStatus>>call(callback -> ledger.getSpendStatuses(spends, callback))
+                .thenApply(statuses -> IntStream.range(0, spends.size())
+                        .filter(index -> statuses.get(index).reversal() != null)
+                        .mapToObj(spends::get)
+                        .collect(Collectors.toSet()));
     }
 
     /** Prefers the partition of an unconfirmed lock, because partitions learn of a batch at different times. */

@@ -1,6 +1,7 @@
 package org.signonce.client.wallet;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,8 +126,10 @@ public final class WalletAgent {
 
     /** Refreshes, then recovers unused ranges, renews and moves locks, repeats transfers, reclaims and tops up. */
     public CompletableFuture<Balance> synchronize() {
-        return runLedgerTask(
-                () -> readLedger().thenCompose(_ -> maintainLocks()).thenApply(_ -> getBalance()));
+        return runLedgerTask(() -> readLedger()
+                .thenCompose(_ -> recoverUnusedRanges())
+                .thenCompose(_ -> maintainLocks())
+                .thenApply(_ -> getBalance()));
     }
 
     /** Queues the reclaim of every confirmed lock, so that its rest returns at the fallback time with the wallet off. */
@@ -185,7 +188,6 @@ public final class WalletAgent {
 
     private CompletableFuture<?> maintainLocks() {
         long timeMillis = store.clock.ledgerTimeMillis();
-        recoverUnusedRanges(timeMillis);
         LockTerms terms = createTerms(state.owner, timeMillis);
         new RenewalPlanner(state, schedule, committees)
                 .planStep(
@@ -206,23 +208,49 @@ public final class WalletAgent {
         return CompletableFuture.allOf(Futures.collect(sends), reclaims, topUp);
     }
 
-    /** Spends to the wallet's account each payment that had time to reach the ledger and did not. */
-    private void recoverUnusedRanges(long timeMillis) {
+    /**
+     * Spends to the wallet's account each payment that had time to reach the ledger and did not. A reversed payment is
+     * left to the gateway that completes it, because two spends of one range could split the votes and strand it.
+     */
+    private CompletableFuture<Void> recoverUnusedRanges() {
+        long timeMillis = store.clock.ledgerTimeMillis();
+        List<Spend> overdue = listOverduePayments(timeMillis);
+        return reader.fetchReversedSpends(overdue).thenAccept(reversed -> {
+            for (Spend spend : overdue) {
+                if (reversed.contains(spend)) {
+                    restartRecoveryDelay(spend, timeMillis);
+                } else {
+                    state.removeSpend(spend);
+                    signer.createTransfer(spend.inputs(), new Payee.Account(state.owner));
+                }
+            }
+            store.saveCheckpoint();
+        });
+    }
+
+    /** Returns the unconsumed payments whose recovery delay has passed, and forgets the consumed ones. */
+    private List<Spend> listOverduePayments(long timeMillis) {
+        List<Spend> overdue = new ArrayList<>();
         for (OpenSpend open : List.copyOf(state.openSpends.values())) {
             if (open.isTransfer()) {
                 continue;
             }
             if (open.releaseTimeMillis() > signer.estimateTimeMillis() + schedule.getRecoveryDelayMillis()) {
                 // The estimate ran ahead of ledger time, through a clock step or a ledger stall.
-                state.openSpends.put(open.spend().paymentId(), new OpenSpend(open.spend(), open.kind(), timeMillis));
+                restartRecoveryDelay(open.spend(), timeMillis);
             } else if (timeMillis - open.releaseTimeMillis() >= schedule.getRecoveryDelayMillis()) {
-                state.removeSpend(open.spend());
-                if (!state.isConsumed(open.spend())) {
-                    signer.createTransfer(open.spend().inputs(), new Payee.Account(state.owner));
+                if (state.isConsumed(open.spend())) {
+                    state.removeSpend(open.spend());
+                } else {
+                    overdue.add(open.spend());
                 }
             }
         }
-        store.saveCheckpoint();
+        return overdue;
+    }
+
+    private void restartRecoveryDelay(Spend payment, long timeMillis) {
+        state.openSpends.put(payment.paymentId(), new OpenSpend(payment, OpenSpend.Kind.PAYMENT, timeMillis));
     }
 
     private void runMaintenance() {

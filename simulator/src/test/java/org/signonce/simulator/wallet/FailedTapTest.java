@@ -53,6 +53,24 @@ class FailedTapTest {
         assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(40 * 100);
     }
 
+    /** A second spend of the range could take some of the votes that the reversed one needs. */
+    @Test
+    void walletLeavesAReversedSpendToTheGatewayDuringALongOutage() {
+        shop.isolate("operator-0", "operator-1", "operator-2");
+        failTap(_ -> false);
+        shop.runBatches(15);
+
+        assertThat(shop.await(device.wallet.synchronize()))
+                .extracting("unsettled", "pending")
+                .containsExactly(100L, 0L);
+
+        shop.simulation.getNetwork().heal();
+        shop.runBatches(6);
+        assertThat(shop.await(device.wallet.refresh()))
+                .extracting("account", "unsettled")
+                .containsExactly(100L, 0L);
+    }
+
     @Test
     void guarantorsForgetAnOldSettledSpend() {
         Payment settled = device.payAccepted(10);
