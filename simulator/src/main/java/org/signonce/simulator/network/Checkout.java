@@ -37,14 +37,16 @@ final class Checkout implements TerminalObserver {
 
     /** One tap that received a payment. */
     static final class Sale {
+        final Payment payment;
         final Spend spend;
         State state = State.SUBMITTED;
         long decisionMillis;
         long requestedRefund;
         long acknowledgedRefund;
 
-        private Sale(Spend spend) {
-            this.spend = spend;
+        private Sale(Payment payment) {
+            this.payment = payment;
+            this.spend = payment.spend();
         }
 
         @Override
@@ -59,13 +61,13 @@ final class Checkout implements TerminalObserver {
     final Map<Hash, Sale> sales = new LinkedHashMap<>();
     private final Testbed testbed;
     private final VoteMonitor votes;
-    private final Consumer<Spend> onAborted;
+    private final Consumer<Payment> onReversing;
     private final GatewayCredential terminalCredential;
     private final GatewayCredential merchantCredential;
     private @Nullable Instance instance;
 
-    Checkout(Testbed testbed, VoteMonitor votes, int index, Consumer<Spend> onAborted) {
-        this.onAborted = onAborted;
+    Checkout(Testbed testbed, VoteMonitor votes, int index, Consumer<Payment> onReversing) {
+        this.onReversing = onReversing;
         this.testbed = testbed;
         this.votes = votes;
         this.merchantKey = SigningKey.generate(testbed.random);
@@ -121,7 +123,7 @@ final class Checkout implements TerminalObserver {
                                     testbed.require(!result.isAccepted(), () -> "P4: a replayed payment was accepted"));
             return;
         }
-        Sale sale = new Sale(payment.spend());
+        Sale sale = new Sale(payment);
         sales.put(payment.id(), sale);
         current.host().submit(tap, payment, TAP_TIMEOUT, result -> recordResult(sale, result));
         if (testbed.random.nextInt(15) == 0) {
@@ -138,8 +140,8 @@ final class Checkout implements TerminalObserver {
         if (result.refusal() != null) {
             testbed.counters.increment("refusal", result.refusal());
         }
-        if (result.status() == TapResult.Status.ABORTED) {
-            onAborted.accept(sale.spend);
+        if (result.reversing()) {
+            onReversing.accept(sale.payment);
         }
         if (result.isAccepted()) {
             acceptSale(sale);
@@ -200,6 +202,7 @@ final class Checkout implements TerminalObserver {
                 sale.state != State.ACCEPTED,
                 () -> "P4: the terminal reverses the accepted spend %s after a restart".formatted(signedSpend.id()));
         sale.state = State.FAILED;
+        onReversing.accept(sale.payment);
         testbed.counters.increment("intents_recovered");
     }
 

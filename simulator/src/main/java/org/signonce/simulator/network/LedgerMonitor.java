@@ -53,6 +53,10 @@ final class LedgerMonitor {
     }
 
     /** Returns the highest height of any header seen so far. */
+    boolean hasPaidConflictingSpend(Spend spend) {
+        return paidSpends.stream().anyMatch(spend::conflictsWith);
+    }
+
     long getSealedHeight() {
         return sealedHeight;
     }

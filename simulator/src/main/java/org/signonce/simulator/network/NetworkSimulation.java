@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.signonce.protocol.Spend;
+import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -25,6 +25,7 @@ public final class NetworkSimulation {
     private final Servers servers;
     private final BlockingLedger blockingLedger;
     private final LedgerMonitor ledgerMonitor;
+    private final ReturnMonitor returns;
     private final List<Checkout> checkouts;
     private final List<Shopper> shoppers;
     private final Cheater cheater;
@@ -36,8 +37,9 @@ public final class NetworkSimulation {
         blockingLedger = new BlockingLedger(testbed);
         VoteMonitor votes = new VoteMonitor(testbed);
         ledgerMonitor = new LedgerMonitor(testbed, votes);
+        returns = new ReturnMonitor(testbed, votes, ledgerMonitor);
         checkouts = IntStream.range(0, 2)
-                .mapToObj(index -> new Checkout(testbed, votes, index, this::checkReturnDeadline))
+                .mapToObj(index -> new Checkout(testbed, votes, index, this::recordFailedTap))
                 .toList();
         shoppers = IntStream.range(0, 3)
                 .mapToObj(index -> new Shopper(testbed, index))
@@ -72,6 +74,7 @@ public final class NetworkSimulation {
         long firstFundedHeight = ledgerMonitor.getSealedHeight();
         runTraffic();
         checkRecovery();
+        returns.awaitDeadlines();
         checkSettlement();
         audit.checkBatches(firstFundedHeight);
         testbed.counters.add("events", testbed.simulation.getEventCount());
@@ -105,20 +108,15 @@ public final class NetworkSimulation {
         testbed.simulation.runUntil(() -> !faults.hasActiveFault(), SETTLEMENT_TIMEOUT);
     }
 
-    /** Without faults, the money of an honest shopper's aborted tap is on its way back within two batches. */
-    private void checkReturnDeadline(Spend spend) {
-        if (testbed.scenario.faults().isEmpty() && !spend.owner().equals(cheater.getKey())) {
-            testbed.counters.increment("return_deadlines");
-            testbed.simulation.schedule(
-                    Duration.ofMillis(2 * Scenario.BATCH_INTERVAL_MILLIS),
-                    () -> testbed.require(
-                            ledgerMonitor.isReturned(spend),
-                            () -> "P4: the aborted spend %s is not returned after two batches".formatted(spend.id())));
+    private void recordFailedTap(Payment payment) {
+        if (!payment.spend().owner().equals(cheater.getKey())) {
+            returns.addFailedTap(payment);
         }
     }
 
     private void checkRecovery() {
         audit.awaitMatch(RECOVERY_TIMEOUT, servers::describeUnreadyNodes);
+        returns.recordRecovery();
         for (int count = 0; count < 10; count++) {
             cheater.probeEarlierRange();
         }

@@ -27,7 +27,11 @@ final class VoteMonitor {
 
     private record LockKey(PublicKey operator, Hash lockId) {}
 
-    private record SignedRange(Input input, Hash spendId, boolean wasSentToGateway, long timeNanos) {}
+    private record SignedRange(Input input, Hash spendId, boolean wasSentToGateway, long timeNanos) {
+        boolean conflictsWith(Input other, Hash otherSpendId) {
+            return !spendId.equals(otherSpendId) && input.offset() < other.end() && other.offset() < input.end();
+        }
+    }
 
     private final Testbed testbed;
     private final Map<LockKey, List<SignedRange>> signedRanges = new HashMap<>();
@@ -43,6 +47,17 @@ final class VoteMonitor {
 
     int countVoters(Spend spend) {
         return votersBySpend.getOrDefault(spend.id(), Set.of()).size();
+    }
+
+    /** Returns how many honest members of the spend's committee have not voted for a conflicting spend. */
+    long countHonestOperatorsWithoutConflict(Spend spend) {
+        return testbed.directory.committees().get(spend.committeeId()).operators().stream()
+                .filter(operator -> !testbed.isDishonest(operator))
+                .filter(operator -> spend.inputs().stream()
+                        .noneMatch(input ->
+                                signedRanges.getOrDefault(new LockKey(operator, input.lockId()), List.of()).stream()
+                                        .anyMatch(range -> range.conflictsWith(input, spend.id()))))
+                .count();
     }
 
     boolean hasEvidence() {
@@ -96,9 +111,7 @@ final class VoteMonitor {
                     signedRanges.computeIfAbsent(new LockKey(operator, input.lockId()), _ -> new ArrayList<>());
             SignedRange range = new SignedRange(input, spend.id(), isForGateway, testbed.simulation.getNowNanos());
             for (SignedRange earlier : ranges) {
-                if (!earlier.spendId().equals(spend.id())
-                        && earlier.input().offset() < input.end()
-                        && input.offset() < earlier.input().end()) {
+                if (earlier.conflictsWith(input, spend.id())) {
                     checkEquivocation(operator, earlier, range);
                 }
             }

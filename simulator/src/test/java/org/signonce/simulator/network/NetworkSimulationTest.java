@@ -1,6 +1,7 @@
 package org.signonce.simulator.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.simulator.SeedRunner;
 
 class NetworkSimulationTest {
@@ -22,7 +24,7 @@ class NetworkSimulationTest {
         assertThat(report.failuresBySeed()).isEmpty();
         assertThat(report.counters())
                 .containsKeys("tap.accepted", "tap.timed_out", "refusal.conflict", "refusal.lock_expired")
-                .containsKeys("certificate.returned", "certificate.claimed", "evidence", "intents_recovered", "refunds")
+                .containsKeys("failed_tap.returned", "certificate.claimed", "evidence", "intents_recovered", "refunds")
                 .containsKeys(Arrays.stream(FaultKind.values())
                         .map(kind -> "fault." + kind.name().toLowerCase(Locale.ROOT))
                         .toArray(String[]::new));
@@ -46,6 +48,18 @@ class NetworkSimulationTest {
                     }
                 }))
                 .isTrue();
+    }
+
+    @Test
+    void shouldFindAFailedTapWhoseMoneyIsLate() {
+        assertThatThrownBy(() -> NetworkSimulation.runModified(
+                        0,
+                        testbed -> testbed.simulation
+                                .getNetwork()
+                                .dropMessages(message -> message.hasMethod(GatewayMethods.REVERSE_PAYMENTS)
+                                        || (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                                                && message.source().host().startsWith("wallet")))))
+                .hasMessageContaining("P4: the money of the failed spend");
     }
 
     private static void scheduleRollback(Testbed testbed, String hostPrefix) {
