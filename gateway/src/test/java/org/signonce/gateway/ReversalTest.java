@@ -6,6 +6,7 @@ import static org.signonce.gateway.GatewayFixture.PRICE;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -217,6 +218,23 @@ class ReversalTest {
 
         assertThat(fixture.gateways)
                 .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
+    }
+
+    @Test
+    void racesDuringAnOutageCannotFillTheOutbox() {
+        GatewayFixture small = new GatewayFixture(22, Map.of("max_outbox_bytes", 100_000));
+        Payer cheater = small.createPayer();
+        small.setBehaviour(Behaviour.UNAVAILABLE, 0);
+
+        for (int count = 0; count < 500; count++) {
+            Payment raced = cheater.signPayment();
+            Spend rival = cheater.signConflict(raced).spend();
+            small.guarantors.subList(3, 5).forEach(guarantor -> guarantor.tryRecord(rival));
+            assertThat(small.reversePayment(0, new ReversalRequest(small.terminal, raced))
+                            .state())
+                    .isEqualTo(State.VOIDED);
+            small.simulation.runFor(Duration.ofMillis(10));
+        }
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.signonce.runtime.rpc.Network;
  * @param pageBytes the size of one page of a copy or checkpoint, which bounds the delay that either adds to a vote
  * @param checkpointMinLogBytes the log size below which no checkpoint starts
  * @param checkpointBytesPerSecond the rate at which a checkpoint writes
+ * @param maxUnsettledRecords how many old records of unsettled spends a node keeps before it coalesces by age alone
  */
 public record GuarantorConfig(
         int maxQueuedSpends,
@@ -24,12 +25,13 @@ public record GuarantorConfig(
         int replicationTimeoutMillis,
         int pageBytes,
         long checkpointMinLogBytes,
-        long checkpointBytesPerSecond) {
+        long checkpointBytesPerSecond,
+        long maxUnsettledRecords) {
     /** A shard that no longer signs is copied in pages this much larger, because each round trip prolongs its pause. */
     public static final int SEALED_PAGE_FACTOR = 4;
 
     public static final GuarantorConfig DEFAULTS =
-            new GuarantorConfig(16_384, 2_000, 4_000, 4, 3_000, 256 << 10, 256L << 20, 16L << 20);
+            new GuarantorConfig(16_384, 2_000, 4_000, 4, 3_000, 256 << 10, 256L << 20, 16L << 20, 4_000_000);
 
     public GuarantorConfig {
         Arguments.requireInRange("max_queued_spends", maxQueuedSpends, 2L * VoteRequest.MAX_PAYMENTS, 1 << 20);
@@ -40,5 +42,6 @@ public record GuarantorConfig(
         Arguments.requireInRange("page_bytes", pageBytes, 1, Network.MAX_MESSAGE_BYTES / 2 / SEALED_PAGE_FACTOR);
         Arguments.requirePositive("checkpoint_min_log_bytes", checkpointMinLogBytes);
         Arguments.requirePositive("checkpoint_bytes_per_second", checkpointBytesPerSecond);
+        Arguments.requireNonNegative("max_unsettled_records", maxUnsettledRecords);
     }
 }

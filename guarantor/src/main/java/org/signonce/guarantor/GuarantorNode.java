@@ -68,7 +68,7 @@ public final class GuarantorNode implements Node {
         new MemberService(environment, config, store, replicas).start();
         VoteService votes = new VoteService(environment, config, directory, operatorKey, store, replicas);
         votes.start();
-        new ExpiryService(environment, directory, store, replicas).start();
+        new ExpiryService(environment, config, directory, store, replicas).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);
         checkpointer.start();
         components = new Components(store, replicas, votes, checkpointer);

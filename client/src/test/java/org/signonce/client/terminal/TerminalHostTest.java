@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.Invoice;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
@@ -247,6 +248,25 @@ class TerminalHostTest {
 
         assertThat(tapOnce()).isEqualTo(new TapResult(TapResult.Status.REFUSED, RefusalCode.OVERLOADED, false));
         assertThat(gateways.submissions).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void silentGatewayDelaysAReversalBacklogByOneTimeoutOnly(int gatewayIndex) {
+        gateways.paymentOutcome = PaymentOutcome.TIMED_OUT;
+        gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.UNAVAILABLE);
+        for (int index = 0; index < 5_000; index++) {
+            Tap tap = host.beginTap(credential, FARE);
+            host.submit(tap, pay(tap.getInvoice()), TIMEOUT, _ -> {});
+        }
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(host.getPendingReversalCount()).isEqualTo(5_000);
+
+        simulation.getNetwork().isolate(List.of(ScriptedGateways.ENDPOINTS.get(gatewayIndex)));
+        gateways.reversalOutcome = SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(host.getPendingReversalCount()).isZero();
     }
 
     @Test

@@ -113,6 +113,10 @@ public final class Outbox {
         return store.hasCapacity() && replicator.isAvailable();
     }
 
+    public boolean isHalfFull() {
+        return store.isHalfFull();
+    }
+
     public int getEntryCount() {
         return store.getEntryCount();
     }

@@ -121,6 +121,10 @@ final class OutboxStore {
                 && log.getPendingBytes() < MAX_PENDING_BYTES;
     }
 
+    boolean isHalfFull() {
+        return entries.size() > MAX_ENTRY_COUNT / 2 || getRetainedBytes() > maxBytes / 2;
+    }
+
     long getRetainedBytes() {
         return recordEndPosition - getOldestPosition();
     }

@@ -15,7 +15,7 @@ import org.signonce.gateway.settlement.CompletionRound.RetryReason;
 final class CompletionQueue {
     private static final Duration UNANSWERED_PROBE_INTERVAL = Duration.ofMillis(250);
     private static final Duration CONTESTED_PROBE_INTERVAL = Duration.ofSeconds(1);
-    /** Bounds the outbox space that races can take while an operator is down. */
+    /** Bounds the copies that a peer must hold, whose free space is unknown here. */
     private static final Duration CONTESTED_RETENTION = Duration.ofHours(1);
 
     private final ArrayDeque<Task> newTasks = new ArrayDeque<>();
@@ -78,11 +78,13 @@ final class CompletionQueue {
         return null;
     }
 
-    /** Removes and returns a task that has been contested for too long, or null. */
+    /** Removes and returns a contested task that is too old, or any if {@code isSpaceLow}, or null. */
     @Nullable
-    Task pollExpiredTask(long nowMillis) {
+    Task pollExpiredTask(long nowMillis, boolean isSpaceLow) {
         Task task = contested.tasks.peekFirst();
-        return task != null && contested.isFailing && nowMillis - task.sinceMillis >= CONTESTED_RETENTION.toMillis()
+        return task != null
+                        && contested.isFailing
+                        && (isSpaceLow || nowMillis - task.sinceMillis >= CONTESTED_RETENTION.toMillis())
                 ? contested.tasks.removeFirst()
                 : null;
     }

@@ -33,6 +33,7 @@ public final class SpendCompleter implements Outbox.Processor {
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(25);
 
     private static final int SPENDS_PER_ROUND = 256;
+    private static final int MAX_ABANDONED_PER_INTERVAL = 256;
 
     private final Environment environment;
     private final NetworkId networkId;
@@ -194,9 +195,13 @@ public final class SpendCompleter implements Outbox.Processor {
             scheduleRounds();
         }
 
+        /** Races during an operator's outage must not fill the outbox, which would block every honest reversal. */
         private void abandonExpiredTasks() {
-            long nowMillis = environment.getMonotonicMillis();
-            for (Task task = queue.pollExpiredTask(nowMillis); task != null; task = queue.pollExpiredTask(nowMillis)) {
+            for (int count = 0; count < MAX_ABANDONED_PER_INTERVAL; count++) {
+                Task task = queue.pollExpiredTask(environment.getMonotonicMillis(), outbox.isHalfFull());
+                if (task == null) {
+                    return;
+                }
                 OutboxEntry entry = task.entry();
                 readSpends(task, spends -> {
                     roundContext

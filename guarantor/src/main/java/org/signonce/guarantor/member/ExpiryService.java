@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.protocol.KeyRange;
 import org.signonce.runtime.Environment;
@@ -29,12 +30,17 @@ public final class ExpiryService {
     private final int partitionCount;
     private final Duration roundInterval;
 
-    public ExpiryService(Environment environment, NetworkDirectory directory, LockStore store, ReplicaSet replicas) {
+    public ExpiryService(
+            Environment environment,
+            GuarantorConfig config,
+            NetworkDirectory directory,
+            LockStore store,
+            ReplicaSet replicas) {
         this.environment = environment;
         this.store = store;
         this.replicas = replicas;
         this.ledger = new LedgerClient(environment, directory);
-        this.coalescer = new RecordCoalescer(environment, directory, store.getTable(), replicas);
+        this.coalescer = new RecordCoalescer(environment, config, directory, store.getTable(), replicas);
         this.partitionCount = directory.ledgerPartitions().size();
         this.roundInterval = Duration.ofMillis(
                 Math.max(MIN_ROUND_INTERVAL_MILLIS, directory.parameters().batchIntervalMillis()));

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LockTable;
@@ -22,16 +23,11 @@ import org.signonce.runtime.rpc.CallResult;
  * money returns only if this operator can still vote for it. A wrong answer of the ledger can only cause refusals.
  */
 final class RecordCoalescer {
-    /**
-     * Bounds the old, unsettled records of a node at about 160 MB. A sweep that finds more, as in a long outage of the
-     * ledger, coalesces the rest by age alone.
-     */
-    private static final long MAX_UNSETTLED_RECORDS = 4_000_000;
-
     /** Busy locks cannot wait for the next sweep, because they would reach their limit of records first. */
     private static final Duration BUSY_LOCK_INTERVAL = Duration.ofSeconds(1);
 
     private final Environment environment;
+    private final GuarantorConfig config;
     private final LockTable table;
     private final ReplicaSet replicas;
     private final LedgerClient ledger;
@@ -41,8 +37,14 @@ final class RecordCoalescer {
     private long unsettledRecordCount;
     private boolean hasQueryFailed;
 
-    RecordCoalescer(Environment environment, NetworkDirectory directory, LockTable table, ReplicaSet replicas) {
+    RecordCoalescer(
+            Environment environment,
+            GuarantorConfig config,
+            NetworkDirectory directory,
+            LockTable table,
+            ReplicaSet replicas) {
         this.environment = environment;
+        this.config = config;
         this.table = table;
         this.replicas = replicas;
         this.ledger = new LedgerClient(environment, directory, Duration.ZERO);
@@ -84,7 +86,8 @@ final class RecordCoalescer {
         // After a failure the rest of the sweep does without the ledger, so that it waits for one timeout only.
         fetchSpentRanges(locks, hasQueryFailed, spentRanges -> {
             for (int index = 0; index < locks.size(); index++) {
-                boolean isForced = unsettledRecordCount > MAX_UNSETTLED_RECORDS;
+                // Without this bound, a long outage of the ledger would exhaust the memory.
+                boolean isForced = unsettledRecordCount >= config.maxUnsettledRecords();
                 forcedCounter.add(isForced ? 1 : 0);
                 unsettledRecordCount += coalesceLock(locks.get(index), spentRanges.get(index), isForced);
             }

@@ -109,6 +109,21 @@ class LockTableTest {
         assertThat(source.findLock(keys.getFirst()).getRecordCount()).isLessThanOrEqualTo(LockState.MAX_EXACT_RECORDS);
     }
 
+    @Test
+    void busyLockKeepsAnUnsettledRecordBeyondTheRecordLimit() {
+        LockKey key = keys.getFirst();
+        for (long offset = 0; offset < 3 * LockState.MAX_EXACT_RECORDS; offset++) {
+            SpendRecord.Range range = new SpendRecord.Range(key, 100, offset, offset + 1);
+            source.addSpend(new SpendRecord(new Hash(offset, 0, 0, 0), List.of(range)), 0);
+            if (offset % 10_000 == 0) {
+                IntervalSet spentRanges = IntervalSet.ofBounds(1, offset + 2);
+                source.drainBusyLocks().forEach(busy -> source.coalesceLock(busy, spentRanges, 0, false));
+            }
+        }
+
+        assertThat(source.findLock(key).conflictsWith(0, 1, Hash.ZERO)).isFalse();
+    }
+
     /** A tenth of the spends are of the first lock. */
     private void addRandomSpends(int spendCount) {
         for (int count = 0; count < spendCount; count++) {

@@ -38,7 +38,8 @@ import org.signonce.simulator.SimulatedShardMap;
  */
 public final class SimulatedOperator {
     /** Pages of about two locks and early checkpoints, so that short runs cover both. */
-    private static final GuarantorConfig CONFIG = new GuarantorConfig(1_024, 1_000, 1_000, 2, 500, 150, 2_000, 4_000);
+    private static final GuarantorConfig CONFIG =
+            new GuarantorConfig(1_024, 1_000, 1_000, 2, 500, 150, 2_000, 4_000, 8);
 
     private static final String ORGANIZATION = "operator";
     private static final int PORT = 7000;

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.member.MemberMethods;
@@ -13,6 +14,7 @@ import org.signonce.guarantor.member.PageResponse;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
 import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LogEntry;
+import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRequest;
@@ -149,6 +151,26 @@ class SignerIncidentsTest extends OperatorFixture {
 
         assertRefused(RefusalCode.CONFLICT, List.of(payment, conflictingPayment));
         assertVoted(payments.createPayment(lock, 124, 100));
+    }
+
+    /** The nodes of this fixture keep 8 unsettled old records, and each of the two locks has 9. */
+    @Test
+    void keepsOldRecordsUpToItsLimitWhileTheLedgerIsUnreachable() {
+        simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.GET_SPENT_RANGES));
+        List<Payment> oldestPayments = new ArrayList<>();
+        for (var spentLock : List.of(lock, payments.createLock(lock.ownerKey(), 0, 3_600_000))) {
+            List<Payment> batch = LongStream.range(0, 25)
+                    .mapToObj(offset -> payments.createPayment(spentLock, offset, 1))
+                    .toList();
+            assertVoted(batch);
+            oldestPayments.add(batch.getFirst());
+        }
+
+        simulation.runFor(Duration.ofSeconds(90));
+
+        assertThat(requestVotes(oldestPayments))
+                .filteredOn(VoteOutcome.Voted.class::isInstance)
+                .hasSize(1);
     }
 
     @Test
