@@ -23,7 +23,7 @@ final class ArrivalProcess {
     private static final double MAX_RAMP_MS = 90_000;
 
     /** Growth is geometric only until it meets a linear ramp, so the last doubling leaves the compilers time too. */
-    private static final double GEOMETRIC_SHARE = 0.5;
+    private static final double GEOMETRIC_SHARE = 0.6;
 
     private final TrafficSpec traffic;
     private final double rateShare;
