@@ -17,6 +17,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -152,8 +153,10 @@ class ReversalTest {
     }
 
     /** Each spend is an outbox entry of its own, and the quorum needs an operator that answers after 400 ms. */
-    @Test
-    void backlogOfAnOutageDrainsOverSlowLinks() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backlogOfAnOutageDrainsOverSlowLinks(boolean hasPayments) {
+        Payer other = fixture.createPayer();
         fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1, 2);
         for (int count = 0; count < 2_000; count++) {
             fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()));
@@ -161,7 +164,17 @@ class ReversalTest {
 
         fixture.guarantors.getFirst().delay = Duration.ofMillis(400);
         fixture.setBehaviour(Behaviour.HONEST, 0);
-        fixture.runBatches(10);
+        for (int tick = 0; tick < 240; tick++) {
+            if (hasPayments) {
+                PaymentRequest request =
+                        fixture.createRequest(other.signPayment()).withTimeoutMillis(2_000);
+                fixture.client.submitPayments(
+                        fixture.getGateway(0),
+                        List.of(request),
+                        (_, outcome) -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
+            }
+            fixture.simulation.runFor(Duration.ofMillis(50));
+        }
 
         assertThat(fixture.getBalance(payer.key)).isEqualTo(2_000 * PRICE);
     }

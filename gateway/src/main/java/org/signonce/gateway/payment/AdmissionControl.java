@@ -27,6 +27,7 @@ public final class AdmissionControl {
     private final FairShareLimiter<Object> suspectLimiter = new FairShareLimiter<>();
     private int inFlightCount;
     private long congestedUntilMillis = Long.MIN_VALUE;
+    private long refusingUntilMillis = Long.MIN_VALUE;
 
     /** Committees share no guarantors, so each has its own limit. */
     private record CommitteeLoad(
@@ -49,6 +50,11 @@ public final class AdmissionControl {
     /** Returns whether payments are short of capacity, so that other work should yield. */
     public boolean isCongested() {
         return environment.getMonotonicMillis() < congestedUntilMillis;
+    }
+
+    /** Returns whether the congestion is such that payments are refused, and not only slow. */
+    public boolean isRefusing() {
+        return environment.getMonotonicMillis() < refusingUntilMillis;
     }
 
     public int getInFlightCount() {
@@ -88,6 +94,7 @@ public final class AdmissionControl {
         }
         load.limit.recordRefusal(nowMillis);
         congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
+        refusingUntilMillis = congestedUntilMillis;
         return false;
     }
 
