@@ -41,6 +41,7 @@ class OverloadTest {
         final GatewayCredential credential;
         final boolean reversesFailures;
         int ratePerSecond;
+        int timeoutMillis = GatewayFixture.TIMEOUT_MILLIS;
         /** Payments that are due, times {@code TICKS_PER_SECOND}. */
         int credit;
 
@@ -58,8 +59,7 @@ class OverloadTest {
             for (credit += ratePerSecond; credit >= TICKS_PER_SECOND; credit -= TICKS_PER_SECOND) {
                 Payment payment = payers.get(attemptedCount++ % payers.size())
                         .signPayment(new Payee.Account(credential.merchant()));
-                requests.add(PaymentRequest.ofTerminal(
-                        credential, payment, GatewayFixture.PRICE, GatewayFixture.TIMEOUT_MILLIS));
+                requests.add(PaymentRequest.ofTerminal(credential, payment, GatewayFixture.PRICE, timeoutMillis));
             }
             fixture.client.submitPayments(fixture.getGateway(0), requests, (index, outcome) -> {
                 if (outcome.isAccepted()) {
@@ -91,6 +91,16 @@ class OverloadTest {
         runLoad(2, source);
 
         assertThat(source.acceptedCount).isEqualTo(source.attemptedCount);
+    }
+
+    /** A terminal that is busy itself sends its payments with less time left. */
+    @Test
+    void goodputHoldsWhenPaymentsArriveWithHalfOfTheirTimeLeft() {
+        Source source = new Source(fixture.terminal, false, 3 * CAPACITY_PER_SECOND);
+        source.timeoutMillis = 150;
+        runLoad(4, source);
+
+        assertThat(source.acceptedCount).isGreaterThan(4 * CAPACITY_PER_SECOND * 8 / 10);
     }
 
     @Test

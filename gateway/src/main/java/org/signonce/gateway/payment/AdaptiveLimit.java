@@ -18,6 +18,9 @@ final class AdaptiveLimit {
     /** The deadline is at least this share of the clients' timeouts, so clients that wait long are not refused early. */
     private static final double TIMEOUT_SHARE = 0.15;
 
+    /** A shorter timeout shortens the deadline to at least this share, which bounds what one client can impose. */
+    private static final double MIN_DEADLINE_SHARE = 0.33;
+
     /** A payment is slow or late if its latency exceeds this share of the deadline. */
     private static final double SLOW_SHARE = 0.5;
 
@@ -39,7 +42,7 @@ final class AdaptiveLimit {
 
     private final GatewayConfig config;
     private Window window;
-    private long deadlineMillis;
+    private double meanDeadlineMillis;
     private long minLatencyMillis;
     private boolean wasWindowSlow;
     private long refusingUntilMillis = Long.MIN_VALUE;
@@ -49,7 +52,8 @@ final class AdaptiveLimit {
 
     private static final class Window {
         final long startMillis;
-        long deadlineMillis = Long.MAX_VALUE;
+        long maxDeadlineMillis = Long.MAX_VALUE;
+        double deadlineSumMillis;
         long minLatencyMillis = Long.MAX_VALUE;
         int completionCount;
         int sampleCount;
@@ -63,7 +67,7 @@ final class AdaptiveLimit {
 
     AdaptiveLimit(GatewayConfig config, long nowMillis) {
         this.config = config;
-        this.deadlineMillis = config.deadlineMillis();
+        this.meanDeadlineMillis = config.deadlineMillis();
         this.window = new Window(nowMillis);
     }
 
@@ -71,7 +75,7 @@ final class AdaptiveLimit {
         if (!wasWindowSlow && nowMillis >= refusingUntilMillis) {
             return config.maxPaymentsInFlight();
         }
-        double limit = scale * Math.max(config.minPaymentsInFlight(), peakPerMilli * deadlineMillis);
+        double limit = scale * Math.max(config.minPaymentsInFlight(), peakPerMilli * meanDeadlineMillis);
         return (int) Math.clamp(limit, 1, config.maxPaymentsInFlight());
     }
 
@@ -100,7 +104,7 @@ final class AdaptiveLimit {
     /** Records a payment that is unfinished after {@code timeoutMillis}. */
     void recordTimeout(long nowMillis, long timeoutMillis) {
         // A client's short timeout must not pass for a fast payment.
-        if (timeoutMillis > SLOW_SHARE * deadlineMillis) {
+        if (timeoutMillis > MIN_DEADLINE_SHARE * config.deadlineMillis()) {
             recordLatency(nowMillis, timeoutMillis, timeoutMillis);
         }
     }
@@ -109,9 +113,11 @@ final class AdaptiveLimit {
         if (nowMillis - window.startMillis >= WINDOW_MILLIS) {
             closeWindow(nowMillis);
         }
-        window.deadlineMillis = Math.min(
-                window.deadlineMillis, Math.max(config.deadlineMillis(), (long) (TIMEOUT_SHARE * timeoutMillis)));
-        deadlineMillis = window.deadlineMillis;
+        window.maxDeadlineMillis = Math.min(
+                window.maxDeadlineMillis, Math.max(config.deadlineMillis(), (long) (TIMEOUT_SHARE * timeoutMillis)));
+        long deadlineMillis = Math.clamp(
+                timeoutMillis, (long) (MIN_DEADLINE_SHARE * config.deadlineMillis()), window.maxDeadlineMillis);
+        window.deadlineSumMillis += deadlineMillis;
         window.minLatencyMillis = Math.min(window.minLatencyMillis, latencyMillis);
         window.sampleCount++;
         window.slowCount += latencyMillis > SLOW_SHARE * deadlineMillis ? 1 : 0;
@@ -122,7 +128,10 @@ final class AdaptiveLimit {
         double perMilli = (double) window.completionCount / (nowMillis - window.startMillis);
         meanPerMilli += THROUGHPUT_GAIN * (perMilli - meanPerMilli);
         peakPerMilli = Math.max(meanPerMilli, peakPerMilli * PEAK_DECAY);
-        minLatencyMillis = window.sampleCount == 0 ? 0 : window.minLatencyMillis;
+        if (window.sampleCount > 0) {
+            minLatencyMillis = window.minLatencyMillis;
+            meanDeadlineMillis = window.deadlineSumMillis / window.sampleCount;
+        }
         wasWindowSlow = 2 * window.slowCount > window.sampleCount;
         if (nowMillis < refusingUntilMillis) {
             boolean isLate = window.lateCount > MAX_LATE_RATIO * window.sampleCount;
