@@ -128,6 +128,8 @@ public final class GuarantorNode implements Node {
                 "signonce_guarantor_locks", "Locks with records.", () -> (double) table.countLocks(KeyRange.ALL));
         metrics.registerGauge(
                 "signonce_guarantor_table_bytes", "Size of the lock table.", () -> (double) table.getLiveBytes());
+        metrics.registerGauge("signonce_guarantor_pool_bytes", "Memory reserved for the records of locks.", () ->
+                (double) table.getReservedValueBytes());
         metrics.registerGauge(
                 "signonce_guarantor_log_bytes", "Log bytes that a restart reads.", () -> (double) store.getLogBytes());
         metrics.registerGauge(

@@ -18,7 +18,8 @@ import org.signonce.protocol.crypto.NetworkId;
  * read stays decoded, so that a retry or a late spend does not cost time in proportion to its record count.
  */
 final class LockSegment {
-    private static final int MAX_ENCODED_RECORDS = 48;
+    /** Decoding this many records costs less than a signature check. */
+    private static final int MAX_ENCODED_RECORDS = 256;
     /** Old records are coalesced in groups of at least this size, because each group costs a query of the ledger. */
     private static final int MIN_OLD_RECORDS = 8;
     /** No state with that many old records has a shorter encoding. */
@@ -26,13 +27,14 @@ final class LockSegment {
             (LockState.MIN_EXACT_RECORDS + MIN_OLD_RECORDS) * LockValue.MIN_RECORD_BYTES;
 
     private static final int MIN_BUSY_RECORDS = 4_096;
-    /** A shorter value has room for another exact record. */
+    /** A shorter value has room for another exact record. Even the largest value fits in one block of the pool. */
     private static final int MAX_APPENDABLE_BYTES = LockState.MAX_EXACT_RECORDS * LockValue.MIN_RECORD_BYTES;
 
     /** The buffers and the change counter that all segments of a table share. */
     static final class Context {
         final NetworkId networkId;
         final long hashSeed;
+        final BlockPool pool = new BlockPool();
         final ByteWriter writer = new ByteWriter();
         final LockState importedState = new LockState();
         final Set<LockKey> busyLocks = new LinkedHashSet<>();
@@ -57,7 +59,7 @@ final class LockSegment {
     LockSegment(Context context, KeyRange keys) {
         this.context = context;
         this.keys = keys;
-        this.slots = new SlotArray(context.hashSeed);
+        this.slots = new SlotArray(context.hashSeed, context.pool);
     }
 
     KeyRange getKeys() {
@@ -148,7 +150,7 @@ final class LockSegment {
             decodedStates.get(slot).write(context.writer.reset());
             output.writeVarint(context.writer.size()).writeRaw(context.writer.getBuffer(), 0, context.writer.size());
         } else {
-            output.writeVarint(length).writeRaw(slots.getArena(), slots.getValueOffset(slot), length);
+            output.writeVarint(length).writeRaw(slots.getValueArray(slot), slots.getValueOffset(slot), length);
         }
     }
 
@@ -223,7 +225,7 @@ final class LockSegment {
             return decodedStates.get(slot);
         }
         LockValue.readState(
-                new ByteReader(context.networkId, slots.getArena(), slots.getValueOffset(slot), length),
+                new ByteReader(context.networkId, slots.getValueArray(slot), slots.getValueOffset(slot), length),
                 context.scratchState);
         return context.scratchState;
     }

@@ -26,7 +26,7 @@ public final class LockTable {
 
     private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 18;
 
-    private static final SlotArray EMPTY_SLOTS = new SlotArray(0);
+    private static final SlotArray EMPTY_SLOTS = new SlotArray(0, new BlockPool());
 
     private final LockSegment.Context context;
     private final Long2ObjectOpenHashMap<LockSegment> segmentsById = new Long2ObjectOpenHashMap<>();
@@ -91,11 +91,10 @@ public final class LockTable {
                     spends.get(index).ranges().getFirst().lock());
         }
         for (int index = 0; index < count; index++) {
-            positions[index] = arrays[index].peekValueEnd(positions[index]);
+            positions[index] = arrays[index].prefetchSlot(positions[index]);
         }
         for (int index = 0; index < count; index++) {
-            byte[] arena = arrays[index].getArena();
-            prefetchChecksum += positions[index] < arena.length ? arena[positions[index]] : 0;
+            prefetchChecksum += arrays[index].prefetchValue(positions[index]);
         }
     }
 
@@ -161,6 +160,11 @@ public final class LockTable {
                 .sum();
     }
 
+    /** Returns the bytes that the table has reserved for the values of locks. It keeps them when locks are removed. */
+    public long getReservedValueBytes() {
+        return context.pool.getCapacityBytes();
+    }
+
     void removeRange(KeyRange range) {
         for (LockSegment segment : List.copyOf(getSegments(range, 0))) {
             if (range.contains(segment.getKeys())) {
@@ -220,6 +224,7 @@ public final class LockTable {
     }
 
     private void removeSegment(LockSegment segment) {
+        segment.getSlots().releaseValues();
         segmentsById.remove(getSegmentId(segment));
         sortedSegments.remove(getSegmentId(segment));
     }

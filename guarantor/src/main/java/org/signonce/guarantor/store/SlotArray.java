@@ -6,8 +6,8 @@ import java.util.Arrays;
 import org.signonce.protocol.KeyRange;
 
 /**
- * Maps lock keys to stable slots, each with a few fields and a byte string, in three primitive arrays: the slots, an
- * open-addressing index over them, and an arena for the byte strings.
+ * Maps lock keys to stable slots, each with a few fields and a byte string: pages of slots, an open-addressing index over
+ * them, and blocks of a shared pool. Growth copies only the index, so it leaves little garbage in the old generation.
  */
 final class SlotArray {
     static final int ABSENT = -1;
@@ -17,30 +17,30 @@ final class SlotArray {
     private static final int ID_LOW = 2;
     private static final int FALLBACK_TIME = 3;
     private static final int SEQUENCE = 4;
-    /** The arena offset in the high half and the length in the low half. */
+    /** The block in the high half and the length in the low half. */
     private static final int LOCATION = 5;
 
     private static final int NEXT_OFFSET = 6;
     private static final int COVERED_AMOUNT = 7;
     private static final int STRIDE = 8;
     private static final long FREE_PARTITION_KEY = -1;
-    /** Capacity for 1, 2, 4, 8, 12 and 16 records, so that a growing value moves five times and not with each record. */
-    private static final int[] SMALL_CAPACITIES = {0, 48, 96, 176, 336, 496, 656};
+    private static final int PAGE_SLOT_BITS = 5;
+    private static final int PAGE_SLOT_MASK = (1 << PAGE_SLOT_BITS) - 1;
 
     /** Keeps an owner who chooses lock IDs from choosing their index positions. */
     private final long hashSeed;
 
+    private final BlockPool pool;
     private final IntArrayList freeSlots = new IntArrayList();
-    private long[] fields = new long[2 * STRIDE];
+    private long[][] pages = new long[1][];
     private int slotLimit;
     /** A slot plus one, or 0. At most half full. */
     private int[] index = new int[4];
 
-    private byte[] arena = new byte[0];
-    private int arenaEnd;
-    private int liveBytes;
+    private long liveBytes;
 
-    SlotArray(long hashSeed) {
+    SlotArray(long hashSeed, BlockPool pool) {
+        this.pool = pool;
         this.hashSeed = hashSeed;
     }
 
@@ -78,20 +78,30 @@ final class SlotArray {
         return index[hash(key.idHigh(), key.idLow()) & (index.length - 1)] - 1;
     }
 
-    /** Returns the end of the value of {@code slot}, or 0. It reads both cache lines that the slot may span. */
-    int peekValueEnd(int slot) {
-        return slot != ABSENT && (get(slot, PARTITION_KEY) | get(slot, COVERED_AMOUNT)) >= 0
-                ? getValueOffset(slot) + getValueLength(slot)
-                : 0;
+    /** Returns {@code slot}. It reads both cache lines that the slot may span. */
+    int prefetchSlot(int slot) {
+        return slot != ABSENT && (get(slot, PARTITION_KEY) | get(slot, COVERED_AMOUNT)) >= 0 ? slot : ABSENT;
+    }
+
+    /** Returns the last byte of the value of {@code slot}, after which a record would be appended, or 0. */
+    int prefetchValue(int slot) {
+        int length = slot == ABSENT ? 0 : getValueLength(slot);
+        return length == 0 ? 0 : getValueArray(slot)[getValueOffset(slot) + length - 1];
     }
 
     /** Adds an absent key with an empty value and returns its slot. */
     int addSlot(LockKey key) {
         int slot = freeSlots.isEmpty() ? slotLimit++ : freeSlots.popInt();
-        if (slotLimit * STRIDE > fields.length) {
-            fields = Arrays.copyOf(fields, (slotLimit + slotLimit / 4 + 2) * STRIDE);
+        int pageIndex = slot >>> PAGE_SLOT_BITS;
+        if (pageIndex == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * pages.length);
         }
-        Arrays.fill(fields, slot * STRIDE, (slot + 1) * STRIDE, 0);
+        if (pages[pageIndex] == null) {
+            pages[pageIndex] = new long[STRIDE << PAGE_SLOT_BITS];
+        }
+        for (int field = 0; field < STRIDE; field++) {
+            set(slot, field, 0);
+        }
         set(slot, PARTITION_KEY, key.partitionKey());
         set(slot, ID_HIGH, key.idHigh());
         set(slot, ID_LOW, key.idLow());
@@ -106,14 +116,21 @@ final class SlotArray {
     void removeSlots(IntArrayList slots) {
         for (int position = 0; position < slots.size(); position++) {
             int slot = slots.getInt(position);
-            liveBytes -= getCapacity(getValueLength(slot));
+            resizeValue(slot, 0, 0);
             set(slot, PARTITION_KEY, FREE_PARTITION_KEY);
-            set(slot, LOCATION, 0);
             freeSlots.add(slot);
         }
         rebuildIndex(index.length);
-        if (liveBytes < arena.length / 2) {
-            compactArena();
+    }
+
+    /** Gives all values back to the pool. The array must not be used afterwards. */
+    void releaseValues() {
+        if (liveBytes > 0) {
+            pool.deferFrees(() -> {
+                for (int slot = 0; slot < slotLimit; slot++) {
+                    pool.freeBlock(getBlock(slot), getValueLength(slot));
+                }
+            });
         }
     }
 
@@ -155,13 +172,13 @@ final class SlotArray {
         set(slot, COVERED_AMOUNT, coveredAmount);
     }
 
-    /** Returns the array that holds the values; it is valid until the next change. */
-    byte[] getArena() {
-        return arena;
+    /** Returns the array that holds the value of {@code slot}; it is valid until the next change of the table. */
+    byte[] getValueArray(int slot) {
+        return pool.getChunk(getBlock(slot));
     }
 
     int getValueOffset(int slot) {
-        return (int) (get(slot, LOCATION) >>> 32);
+        return BlockPool.getValueOffset(getBlock(slot));
     }
 
     int getValueLength(int slot) {
@@ -170,51 +187,49 @@ final class SlotArray {
 
     boolean hasValue(int slot, byte[] source, int sourceOffset, int length) {
         int offset = getValueOffset(slot);
-        return Arrays.equals(arena, offset, offset + getValueLength(slot), source, sourceOffset, sourceOffset + length);
+        return Arrays.equals(
+                getValueArray(slot),
+                offset,
+                offset + getValueLength(slot),
+                source,
+                sourceOffset,
+                sourceOffset + length);
     }
 
     void setValue(int slot, byte[] source, int sourceOffset, int length) {
-        int offset = resizeValue(slot, length, 0);
-        System.arraycopy(source, sourceOffset, arena, offset, length);
+        resizeValue(slot, length, 0);
+        System.arraycopy(source, sourceOffset, getValueArray(slot), getValueOffset(slot), length);
     }
 
     /** Appends the first {@code length} bytes of {@code source} to the value of {@code slot}. */
     void appendToValue(int slot, byte[] source, int length) {
         int oldLength = getValueLength(slot);
-        int offset = resizeValue(slot, oldLength + length, oldLength);
-        System.arraycopy(source, 0, arena, offset + oldLength, length);
+        resizeValue(slot, oldLength + length, oldLength);
+        System.arraycopy(source, 0, getValueArray(slot), getValueOffset(slot) + oldLength, length);
     }
 
-    /** Returns the new offset of the value, of which the first {@code keptLength} bytes are preserved. */
-    private int resizeValue(int slot, int length, int keptLength) {
-        int offset = getValueOffset(slot);
-        int oldCapacity = getCapacity(getValueLength(slot));
-        int capacity = getCapacity(length);
-        liveBytes += capacity - oldCapacity;
-        if (capacity > oldCapacity) {
-            byte[] oldArena = arena;
-            if (arena.length - arenaEnd < capacity) {
-                set(slot, LOCATION, 0);
-                compactArena();
-            }
-            System.arraycopy(oldArena, offset, arena, arenaEnd, keptLength);
-            offset = arenaEnd;
-            arenaEnd += capacity;
+    /** Preserves the first {@code keptLength} bytes of the value. */
+    private void resizeValue(int slot, int length, int keptLength) {
+        int block = getBlock(slot);
+        int oldLength = getValueLength(slot);
+        int addedBytes = BlockPool.getBlockBytes(length) - BlockPool.getBlockBytes(oldLength);
+        if (addedBytes != 0) {
+            int newBlock = pool.allocateBlock(length);
+            System.arraycopy(
+                    pool.getChunk(block),
+                    BlockPool.getValueOffset(block),
+                    pool.getChunk(newBlock),
+                    BlockPool.getValueOffset(newBlock),
+                    keptLength);
+            pool.freeBlock(block, oldLength);
+            liveBytes += addedBytes;
+            block = newBlock;
         }
-        set(slot, LOCATION, (long) offset << 32 | length);
-        return offset;
+        set(slot, LOCATION, (long) block << 32 | length);
     }
 
-    private void compactArena() {
-        byte[] newArena = new byte[Math.addExact(liveBytes, liveBytes / 2)];
-        arenaEnd = 0;
-        for (int slot = 0; slot < slotLimit; slot++) {
-            int length = getValueLength(slot);
-            System.arraycopy(arena, getValueOffset(slot), newArena, arenaEnd, length);
-            set(slot, LOCATION, (long) arenaEnd << 32 | length);
-            arenaEnd += getCapacity(length);
-        }
-        arena = newArena;
+    private int getBlock(int slot) {
+        return (int) (get(slot, LOCATION) >>> 32);
     }
 
     private void rebuildIndex(int capacity) {
@@ -239,22 +254,11 @@ final class SlotArray {
         return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(idHigh ^ hashSeed) ^ idLow);
     }
 
-    private static int getCapacity(int length) {
-        for (int capacity : SMALL_CAPACITIES) {
-            if (length <= capacity) {
-                return capacity;
-            }
-        }
-        // Geometric steps keep the cost of an append constant.
-        int alignment = Integer.highestOneBit(length) / 2;
-        return (length + alignment - 1) & -alignment;
-    }
-
     private long get(int slot, int field) {
-        return fields[slot * STRIDE + field];
+        return pages[slot >>> PAGE_SLOT_BITS][(slot & PAGE_SLOT_MASK) * STRIDE + field];
     }
 
     private void set(int slot, int field, long value) {
-        fields[slot * STRIDE + field] = value;
+        pages[slot >>> PAGE_SLOT_BITS][(slot & PAGE_SLOT_MASK) * STRIDE + field] = value;
     }
 }

@@ -73,13 +73,30 @@ class LockTableTest {
         assertOffsets(source, key -> !range.contains(key.partitionKey()));
     }
 
+    @Test
+    void reusesTheMemoryOfRemovedLocks() {
+        addRandomSpends(20_000);
+        copyPass(KeyRange.ALL, 0, () -> {});
+        long reservedBytes = target.getReservedValueBytes();
+
+        for (int round = 0; round < 5; round++) {
+            target.removeRange(KeyRange.ALL);
+            copyPass(KeyRange.ALL, 0, () -> {});
+            assertOffsets(target, _ -> true);
+            target.sweep(KeyRange.ALL, 1_000, 0, Integer.MAX_VALUE, _ -> {});
+            copyPass(KeyRange.ALL, 0, () -> {});
+        }
+
+        assertThat(target.getReservedValueBytes()).isEqualTo(reservedBytes);
+    }
+
     /** Mixes appended, late, repeated and conflicting records, and compares each answer with a plain state's. */
     @Test
     void answersLikeADecodedStateInAnyArrivalOrder() {
-        for (LockKey key : keys.subList(0, 50)) {
+        for (LockKey key : keys.subList(0, 30)) {
             LockState expected = new LockState();
             int lateShare = random.nextInt(1, 100);
-            for (int count = 0; count < 120; count++) {
+            for (int count = 0; count < 600; count++) {
                 long start = random.nextInt(lateShare) == 0
                         ? random.nextLong(expected.getNextOffset() + 1)
                         : expected.getNextOffset() + random.nextInt(3);
