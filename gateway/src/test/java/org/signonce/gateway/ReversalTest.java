@@ -164,7 +164,7 @@ class ReversalTest {
 
         fixture.guarantors.getFirst().delay = Duration.ofMillis(400);
         fixture.setBehaviour(Behaviour.HONEST, 0);
-        for (int tick = 0; tick < 240; tick++) {
+        for (int tick = 0; tick < (hasPayments ? 240 : 202); tick++) {
             if (hasPayments) {
                 PaymentRequest request =
                         fixture.createRequest(other.signPayment()).withTimeoutMillis(2_000);

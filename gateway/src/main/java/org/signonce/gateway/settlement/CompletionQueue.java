@@ -13,7 +13,7 @@ import org.signonce.gateway.settlement.CompletionRound.RetryReason;
  * success releases all the others, so the time to recover does not depend on the length of the outage.
  */
 final class CompletionQueue {
-    private static final Duration UNANSWERED_PROBE_INTERVAL = Duration.ofMillis(250);
+    private static final Duration UNANSWERED_PROBE_INTERVAL = Duration.ofMillis(200);
     private static final Duration CONTESTED_PROBE_INTERVAL = Duration.ofSeconds(1);
     /** Bounds the copies that a peer must hold, whose free space is unknown here. */
     private static final Duration CONTESTED_RETENTION = Duration.ofHours(1);

@@ -29,11 +29,13 @@ import org.signonce.runtime.Environment;
  * before the fallback time. The work is in a replicated outbox, whose entries are merged into rounds.
  */
 public final class SpendCompleter implements Outbox.Processor {
-    /** Entries that arrive within this time share a round. */
-    private static final Duration ROUND_INTERVAL = Duration.ofMillis(25);
+    /** Entries that arrive within this time share a round, whose fixed cost exceeds that of dozens of spends. */
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
+    /** While the window is full, a backlog must not wait that long after a round ends. */
+    private static final Duration FULL_WINDOW_INTERVAL = Duration.ofMillis(25);
 
     private static final int SPENDS_PER_ROUND = 256;
-    private static final int MAX_ABANDONED_PER_INTERVAL = 256;
+    private static final int MAX_ABANDONED_PER_INTERVAL = 1_024;
 
     private final Environment environment;
     private final NetworkId networkId;
@@ -125,7 +127,7 @@ public final class SpendCompleter implements Outbox.Processor {
         void scheduleRounds() {
             if (!isScheduled && !queue.isEmpty()) {
                 isScheduled = true;
-                environment.schedule(ROUND_INTERVAL, () -> {
+                environment.schedule(window.getFreeCount() > 0 ? ROUND_INTERVAL : FULL_WINDOW_INTERVAL, () -> {
                     abandonExpiredTasks();
                     loadRound(new ArrayList<>(), new ArrayList<>());
                 });

@@ -52,11 +52,11 @@ final class LedgerMonitor {
         return decidedSpends.containsKey(spend.id()) && reversedSpendIds.contains(spend.id());
     }
 
-    /** Returns the highest height of any header seen so far. */
     boolean hasPaidConflictingSpend(Spend spend) {
         return paidSpends.stream().anyMatch(spend::conflictsWith);
     }
 
+    /** Returns the highest height of any header seen so far. */
     long getSealedHeight() {
         return sealedHeight;
     }
