@@ -48,7 +48,7 @@ extrapolates to one or two minutes. Replaying in parallel by segment would short
   truncated one would let an owner search for two conflicting spends that look like a retry.
 - **A cap of 4,096 exact records.** The design keeps all spends of the last 60 s. For a wallet with a tenth of the peak that
   is 720,000 records, or 27 MB in one lock, which fits in no message and no seal pause. The cap only forgets earlier, so it
-  is safe; at that rate it still covers 250 ms.
+  is safe; at that rate it still covers 250 ms. It also stranded failed taps; failed-taps.md describes its replacement.
 
 ## Each change's own gain
 

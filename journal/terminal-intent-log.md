@@ -20,6 +20,7 @@ tap needs no write at all: whatever is open at a restart is reversed.
 The cost of the choice is that a reversal after a restart has no lock proofs. The gateway needs them to complete the reversed
 spend, and without that the shopper's range would stay locked until its wallet recovers it or the fallback time comes. The
 first version accepted this. The terminal now fetches the proofs from the ledger, which a reversal needs to be up anyway.
+(That lookup later moved to the gateway alone, which shares one query between the spends of a lock.)
 
 ## Batching and timers
 
