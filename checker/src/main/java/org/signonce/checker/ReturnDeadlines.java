@@ -69,6 +69,9 @@ final class ReturnDeadlines {
 
     /** Returns the deadline's height for a tap that failed at {@code timeMs}, or {@link #NO_DEADLINE}. */
     long findDeadline(int committeeId, long timeMs, boolean countsBacklogBatches) {
+        if (timeMs == 0) {
+            return NO_DEADLINE;
+        }
         long remainingCount = Math.max(BATCH_COUNT, Math.ceilDiv(MIN_AVAILABLE_MS, intervalMs));
         for (AvailableBatch batch : availableBatches.computeIfAbsent(committeeId, this::listAvailableBatches)) {
             if (batch.startMs >= timeMs && (countsBacklogBatches || !batch.hasBacklog) && --remainingCount == 0) {

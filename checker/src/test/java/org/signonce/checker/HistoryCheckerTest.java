@@ -334,6 +334,18 @@ class HistoryCheckerTest {
         }
 
         @Test
+        void setsNoDeadlineForATapWithoutATime() throws Exception {
+            TestSpend untimed = history.createSpend(lastingLock, 10, 10);
+            history.recordTap(untimed, TapOutcome.TIMED_OUT, 0);
+            recordEvent("none");
+            returnMoney(5);
+            voidTap(untimed);
+            history.sealUntilOpen(8);
+            history.settleSpend(untimed, RETURNED, FIRST_QUORUM);
+            expectViolations();
+        }
+
+        @Test
         void reportsALateRefund() throws Exception {
             recordEvent("none");
             history.settleSpend(failed, SETTLED, FIRST_QUORUM);

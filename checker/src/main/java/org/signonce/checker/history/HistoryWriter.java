@@ -31,6 +31,7 @@ public final class HistoryWriter implements AutoCloseable {
      *
      * @param price the amount that the terminal requested
      * @param voterMask the committee members whose votes the receiver reported, or 0 if unknown
+     * @param timeMs when the tap ended, or 0 if unknown; a failed tap must then be returned only by the end of the run
      */
     public synchronized void recordTap(
             byte[] spend, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMs) {
