@@ -39,6 +39,8 @@ extrapolates to one or two minutes. Replaying in parallel by segment would short
 
 ## Design choices
 
+These are the first round's. The last section has what changed since.
+
 - **No snapshot files.** States merge by union, so a checkpoint appends the table to the log in pages between votes and
   deletes the older log. There is no consistent cut, no copy-on-write and no second format. Copies between nodes use the
   same pages.
@@ -69,3 +71,50 @@ grow with the number of gateways that send to one primary, so it stays, as `batc
 is the process's CPU time less the load generator's two threads, so it includes the generator's garbage collection. By
 thread it is about 17 µs of validation, 11 µs on the primary's event loop, 4 µs on each backup's, 5 µs in the disk threads and
 4 µs of garbage collection. It was not measured on a quiet machine.
+
+## Second round: the profile of the whole system
+
+At 54,000 transfers/s the table cost about 25 µs of a transfer's 384, or 2.8 µs for each of the nine records. Every record
+decoded and encoded its lock's whole state, on the primary after a first decoding for the conflict check.
+
+`StoreBenchmark DIRECTORY 1000000 3`, all variants side by side with a pre-touched heap, one run each. A record includes the
+generator and its share of an fsync; the restart replays 4 million records and so shows the table alone.
+
+| Change | CPU for a record | Restart | Heap for a lock |
+|---|---|---|---|
+| Before | 3.6 µs | 5.2 s | 345 B |
+| Append to the encoded value; check conflicts against the slot's next offset | 2.9 µs | 3.7 s | 390 B |
+| 1,024 segments for each committee instead of 4,096 | 2.8 µs | 2.5 s | 369 B |
+
+With 12 records a lock the same steps gave 4.0, 3.0 and 2.7 µs. In the whole system, at 90,000/s, the table then cost about
+12 µs a transfer, half of it cache misses in the prefetch. That figure also gains from huge pages and larger batches.
+
+The first two comparisons showed no gain at all. They ran with a growing heap, and on this VM the first touch of a page costs far more
+than anything that was being measured: 9.7 µs a record for both variants.
+
+### Garbage in the old generation
+
+Each segment's slots and arena grew by copying, three to five times their final size in all. That was assumed to be harmless,
+because one copy takes under a millisecond. But the discarded arrays had been promoted. At 105,000/s, mixed collections took 40 to
+90 ms, the heap filled, and one expansion inside a pause took 762 ms. Values now come from a buddy allocator over 4 MiB arrays, and
+slots are in fixed pages.
+
+| One run each | Growing arrays | Pool |
+|---|---|---|
+| `StoreBenchmark 1000000 3`, initial heap 1 GiB: young pauses in total, and the longest | 12.4 s; 6.4 s | 0.12 s; 26 ms |
+| The same: live heap for a lock | 370 B | 330 B |
+| `StoreBenchmark 500000 16`: resident memory; live heap for a lock | 4,085 MiB; 1,120 B | 1,192 MiB; 1,125 B |
+| 30,000/s on 1.5 million locks in one shard, with 8 node faults and 4 shard changes: p99; share within 300 ms | 494 ms; 96.7% | 77 ms; 99.5% |
+
+The last row's second run also had three other commits, none of them in the guarantor's store. Pauses of 270 to 590 ms remained in it
+wherever a heap had to grow beyond its initial size, so a node's initial heap must cover its table.
+
+| Not built | Why |
+|---|---|
+| Chains of fixed-size cells | No fragmentation, but a sweep or a copy takes one cache miss for every one to three records |
+| Free lists by size class | Locks grow together, and the classes that they leave are never used again |
+| Memory outside the heap | A second limit for operators to size, and no further gain in pauses |
+| Replay in parallel by segment | A node of a full-size network holds 2.5 million locks, which replay in a few seconds |
+
+A record is still 64 bytes in the log. The 120 bytes that reached the disk for each were the rounding of small commits to 4 kB
+blocks, and fell to 85 with larger batches. Checkpoints did not start in any whole-system run, so their effect on latency there is unmeasured.

@@ -33,3 +33,10 @@ the mirror before its fsync. The random fault test and the scenario tests caught
 because each needs two events within milliseconds, so `RecoveryTest` now scripts both and catches them.
 
 `RandomFaultsTest` passed 1,500 seeds before the spend history was rewritten and 600 seeds after it.
+
+## Releasing a bond
+
+A bond could be released as soon as the operator's committees were retired, while their locks were still spendable. Counting live locks
+is not enough, because a second certificate of a fully spent lock is timely until its fallback time. Tracking each committee's latest
+fallback time is exact, but then one cent locked for a century holds every bond. So the fallback time is bounded at two lock lifetimes, and
+the release waits for that bound. One lifetime would refuse honest wallets, which add it to an upper bound of ledger time.

@@ -62,3 +62,26 @@ The history is now a copy-on-write B+ tree keyed by offset, with the rightmost l
 cost about 7 B more. `SpendHistoryTest` bounds the reads of a lookup for four arrival orders. Offered 400,000/s with a hot
 wallet, the partition settled 70,000 to 80,000/s at a load average of 125, with 5 to 6 us on the loop and 115 B of history
 per transfer.
+
+## Second round: the profile of the whole system
+
+At 54,000 transfers/s the ledger cost 41 µs and 733 B a transfer: 19 µs of signatures, 4 of settlement, 3 of compiler, and about 9 of
+calls, wake-ups and fsyncs. At 30,000/s it cost 54 µs and 870 B. After the changes below and a cheaper
+[batch verifier](batch-verification.md), a run at 30,000/s cost 23 µs and 580 B, funding excluded.
+
+| Change | Own gain, in `LedgerBenchmark` |
+|---|---|
+| Groups of 50 ms or 400 kB instead of 10 ms or 100 kB | Mirror 2.8 to 1.3 µs, primary's disk thread 2.5 to 1.0 µs; the receipt's p50 rose from 20 to 85 ms |
+| Prefetch of a bundle's locks and payees; pending credits by row and not by key object | With the groups, the primary's loop fell from 6.3 to 4.1 µs. Not separated |
+| An account's payment refers to the log, and blob headers of 5 bytes instead of 8 | History 170 to 73 B a transfer |
+| Indexes rebuilt in runs by segment | Loading a snapshot of 4 million locks takes 0.65 s of CPU; the rest of a restart is replay |
+| Snapshots paced at 50 MB/s | Not measured |
+
+The prefetch that the first round dropped is back, because the other costs have shrunk around it. A group takes its turn when it closes, not
+when it opens; otherwise every reversal and every batch close would wait for up to 50 ms.
+
+The reference to the log has a price: a statement decodes one bundle for each payment, about 0.2 ms by the unit costs, where it read 100 B. The
+spend IDs in the lock histories stay whole and inline. A truncated one would let an owner construct a second spend that passes for a duplicate.
+
+Writes to fresh pages of the page cache are at times very expensive on this VM, which returns free memory to its host: in two runs a
+snapshot raised the disk thread from 1 to 32 µs a transfer. `O_DIRECT` and `POSIX_FADV_DONTNEED` made no difference in a short test, which did not reach that state.

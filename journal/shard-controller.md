@@ -40,3 +40,30 @@ more than four nodes it can leave primary counts that differ by more than one.
 
 A split helps only if another node can take the load. So a shard is hot at 1.5 times a node's even share, and not at an absolute
 rate alone: four equally busy shards on four nodes are left as they are.
+
+## Second round: where the seconds went
+
+The log line of a reconfiguration now has the time of each step. A paused leader cost an election (1 to 1.5 s), then a failure timeout
+that began only on the new leader (1.5 s), up to three ticks of 250 ms, and the copy. The copy used 0.4 µs of CPU a lock but took
+2 µs: it waited for 280 round trips between two busy event loops.
+
+| Change | Gain |
+|---|---|
+| Followers poll the leader, so the timeout runs during the election | About 1.3 s for a paused leader, by the timeouts; `ControllerTest` fails without it |
+| A failover starts when a node is marked down, not at the next tick | Up to 250 ms, by the interval |
+| Pages of 1 MiB from a sealed shard, and a cheaper table | The copy of a million locks under load: 3.0 to 5.1 s before, on a busier machine; 0.9 to 1.7 s after |
+
+Polling all nodes from every node would need no leader ID, but its calls grow with the square of the node count.
+
+One shard for each operator, 30,000 transfers/s on a million and a half wallets, two runs on an otherwise idle machine. Times run from
+the signal to the activation.
+
+| Fault | Locks | Count | Time |
+|---|---|---|---|
+| SIGSTOP of a member that leads the shard map | 0.4 to 1.0 million | 10 | 2.2 to 3.9 s |
+| SIGKILL of a member | 0.95 to 1.15 million | 3 | 1.8 to 2.6 s |
+
+The long pauses at a seal were suspected of the Raft commit or the last copy pass. Those take 12 to 76 ms and at most 25 ms. In the first run
+one move paused for 520 ms, of which 470 were the wait for a member's answer to the seal, as long as the collector pauses that
+[the store](guarantor-store.md) caused. That run had no collector log, so the link is inferred. After that fix, two splits and two moves paused for 24 to 126 ms.
+A seal waits for every member that stays, so any stall of one of them still prolongs it.
