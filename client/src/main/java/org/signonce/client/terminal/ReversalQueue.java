@@ -12,6 +12,8 @@ import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Endpoint;
@@ -33,12 +35,17 @@ final class ReversalQueue {
     /** One pending reversal. */
     record Reversal(long intentId, ReversalRequest request) {}
 
+    /** Decoded, a request is dozens of objects, and collecting a large backlog of those would pause the taps. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record EncodedReversal(long intentId, byte[] request) {}
+
     private final Environment environment;
+    private final NetworkId networkId;
     private final GatewayRouter router;
     private final GatewayClient client;
     private final BiConsumer<Reversal, SettlementOutcome> onFinished;
     private final Backoff backoff;
-    private final ArrayDeque<Reversal> queue = new ArrayDeque<>();
+    private final ArrayDeque<EncodedReversal> queue = new ArrayDeque<>();
     /** The monotonic time at which each gateway last failed a reversal for a reason of its own. */
     private final Map<Endpoint, Long> failureTimesMillis = new LinkedHashMap<>();
 
@@ -48,8 +55,13 @@ final class ReversalQueue {
     private int inFlightCount;
     private boolean roundScheduled;
 
-    ReversalQueue(Environment environment, GatewayRouter router, BiConsumer<Reversal, SettlementOutcome> onFinished) {
+    ReversalQueue(
+            Environment environment,
+            NetworkId networkId,
+            GatewayRouter router,
+            BiConsumer<Reversal, SettlementOutcome> onFinished) {
         this.environment = environment;
+        this.networkId = networkId;
         this.router = router;
         this.client = new GatewayClient(environment);
         this.onFinished = onFinished;
@@ -57,11 +69,10 @@ final class ReversalQueue {
     }
 
     void add(long intentId, ReversalRequest request) {
-        queue.addLast(new Reversal(
-                intentId,
-                queue.size() < MAX_QUEUED_WITH_PROOFS
-                        ? request
-                        : new ReversalRequest(request.credential(), request.signedSpend(), List.of())));
+        ReversalRequest queued = queue.size() < MAX_QUEUED_WITH_PROOFS
+                ? request
+                : new ReversalRequest(request.credential(), request.signedSpend(), List.of());
+        queue.addLast(new EncodedReversal(intentId, queued.encode()));
         scheduleRound();
     }
 
@@ -79,7 +90,10 @@ final class ReversalQueue {
         List<Endpoint> excluded = new ArrayList<>(failureTimesMillis.keySet());
         Map<Endpoint, List<Reversal>> batches = new LinkedHashMap<>();
         for (; inFlightCount < window && !queue.isEmpty(); inFlightCount++) {
-            Reversal reversal = queue.removeFirst();
+            EncodedReversal encoded = queue.removeFirst();
+            Reversal reversal = new Reversal(
+                    encoded.intentId(),
+                    new ByteReader(networkId, encoded.request()).readFully(ReversalRequest::readFrom));
             batches.computeIfAbsent(selectGateway(reversal, excluded), _ -> new ArrayList<>())
                     .add(reversal);
         }
@@ -118,7 +132,8 @@ final class ReversalQueue {
             } else if (refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.UNAUTHENTICATED) {
                 failureTimesMillis.put(gateway, environment.getMonotonicMillis());
             }
-            queue.addLast(reversal);
+            queue.addLast(
+                    new EncodedReversal(reversal.intentId(), reversal.request().encode()));
         }
         scheduleRound();
     }

@@ -56,7 +56,8 @@ public final class TerminalHost {
         this.client = new GatewayClient(environment);
         this.dispatcher = new PaymentDispatcher(environment, router, MIN_HEDGE_DELAY_MILLIS);
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
-        this.reversals = new ReversalQueue(environment, router, this::finishReversal);
+        this.reversals =
+                new ReversalQueue(environment, directory.parameters().networkId(), router, this::finishReversal);
     }
 
     /** Opens or creates the intent log and starts to reverse the intents that it holds. */

@@ -16,6 +16,7 @@ import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
@@ -55,8 +56,18 @@ public final class FloodingTerminal implements Scenario {
     }
 
     @Override
-    public void start() {
+    public void beginWarmup() {
         Objects.requireNonNull(sender).startSending();
+    }
+
+    @Override
+    public void start() {
+        Objects.requireNonNull(sender).isMeasuring = true;
+    }
+
+    @Override
+    public void stop() {
+        Objects.requireNonNull(sender).isStopped = true;
     }
 
     private static final class Sender {
@@ -70,6 +81,8 @@ public final class FloodingTerminal implements Scenario {
         private final Signature signature;
         private long startMillis;
         private long sentCount;
+        volatile boolean isMeasuring;
+        volatile boolean isStopped;
 
         Sender(RunContext context, FundedLocks locks, Signature signature) {
             this.context = context;
@@ -92,10 +105,10 @@ public final class FloodingTerminal implements Scenario {
         }
 
         private void sendDueRequests() {
-            double elapsedSeconds = (environment.getMonotonicMillis() - startMillis) / 1_000.0;
-            if (elapsedSeconds >= context.getWorkload().traffic().sumDurationSeconds()) {
+            if (isStopped) {
                 return;
             }
+            double elapsedSeconds = (environment.getMonotonicMillis() - startMillis) / 1_000.0;
             double ratePerSecond = context.getWorkload().traffic().floodRatePerSecond()
                     / context.getShare().count();
             long dueCount = (long) (elapsedSeconds * ratePerSecond) - sentCount;
@@ -115,9 +128,12 @@ public final class FloodingTerminal implements Scenario {
                     .getGatewayGroupIndex(requests.getFirst().payment().spend().partitionKey());
             List<Endpoint> gateways =
                     context.getDirectory().gatewayGroups().get(groupIndex).members();
-            context.getCounters().add("flood_requests", requests.size());
+            context.getCounters().add("flood_requests", isMeasuring ? requests.size() : 0);
             client.submitPayments(
                     gateways.get(environment.getRandom().nextInt(gateways.size())), requests, (index, outcome) -> {
+                        if (isMeasuring && outcome.refusal() == RefusalCode.OVERLOADED) {
+                            context.getCounters().increment("flood_requests_refused_unverified");
+                        }
                         if (outcome.isAccepted()) {
                             byte[] spend = requests.get(index).payment().spend().encode();
                             history.recordTap(
