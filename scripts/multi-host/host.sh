@@ -5,7 +5,7 @@ set -euo pipefail
 readonly SAMPLE_INTERVAL_SECONDS=5
 readonly READY_TIMEOUT_SECONDS=300
 # A tap passes through a dozen JVMs, so any collector pause reaches its p99. On a VM, so does the first touch of a page.
-readonly COLLECTOR_OPTIONS='-XX:+UseZGC -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages'
+readonly COLLECTOR_OPTIONS='-XX:+UseZGC -XX:-ZUncommit -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages'
 
 print_usage() {
   cat >&2 <<'USAGE'
