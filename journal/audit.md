@@ -143,4 +143,10 @@ dozen acceptances. The test fails if the TypeScript terminal does not resume its
 notice a gateway that answered "accepted" after its own timeout, because the terminal had always given up by then; the two
 timeouts are now drawn independently, and it does.
 
+When the checker began to fail runs with stranded taps, this test failed: the process had been killed between the wallet's
+signature and the terminal's intent. Nobody reverses such a tap, and the TypeScript wallet, unlike the Java one, did not
+spend the range to itself. Its manual listed that as a limit, but the design requires it, so `synchronize` now does. The
+checker knows no honest wallet that signs a range twice. So the test's script checks the return of those ranges itself,
+and always adds one tap that no terminal receives.
+
 The HTTP, TypeScript, console, packaging, guide and quick-start tests passed pinned to two shared cores at 209d24f.

@@ -12,6 +12,7 @@ export type NetworkFile = {
     ledger_key: Hex;
     genesis_time_millis: number;
     batch_interval_millis: number;
+    confirmation_depth: number;
     accept_margin_millis: number;
     lock_lifetime_millis: number;
   };
@@ -47,6 +48,7 @@ export class Network implements TrustAnchors {
   readonly committees: readonly Committee[];
   readonly genesisTimeMillis: bigint;
   readonly batchIntervalMillis: bigint;
+  readonly confirmationDepth: bigint;
   readonly acceptMarginMillis: bigint;
   readonly lockLifetimeMillis: bigint;
   readonly #partitions: Endpoint[];
@@ -62,6 +64,7 @@ export class Network implements TrustAnchors {
     this.committees = file.committees;
     this.genesisTimeMillis = BigInt(parameters.genesis_time_millis);
     this.batchIntervalMillis = BigInt(parameters.batch_interval_millis);
+    this.confirmationDepth = BigInt(parameters.confirmation_depth);
     this.acceptMarginMillis = BigInt(parameters.accept_margin_millis);
     this.lockLifetimeMillis = BigInt(parameters.lock_lifetime_millis);
     this.#partitions = file.ledger_partitions.map(({ primary }) => parseEndpoint(file, primary));

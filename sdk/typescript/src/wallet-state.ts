@@ -1,4 +1,4 @@
-import { bool, bytes, type Codec, encode, type Hex, optional, struct, varint } from "./codec.js";
+import { bytes, type Codec, encode, enumeration, type Hex, optional, struct, varint } from "./codec.js";
 import { type SignedOperation, signedOperationCodec } from "./ledger.js";
 import {
   type Input,
@@ -14,8 +14,15 @@ import type { Change, Store } from "./store.js";
 
 /** Every coin below `nextOffset` may be signed already. */
 export type LockRecord = { lock: Lock; proof: LockProof | undefined; nextOffset: bigint };
-/** The wallet repeats a pending transfer itself. Other payments are kept only to answer a repeated invoice. */
-export type PaymentRecord = { paymentBytes: Uint8Array; signedAtMillis: bigint; isPendingTransfer: boolean };
+/**
+ * The wallet repeats a `transfer` itself. It leaves a `tap` to the terminal, and spends the ranges of a `recovering` tap to
+ * its own account. A `resolved` payment is kept only to answer a repeated invoice.
+ */
+export type PaymentRecord = {
+  paymentBytes: Uint8Array;
+  signedAtMillis: bigint;
+  state: "resolved" | "transfer" | "tap" | "recovering";
+};
 export type Selection = { input: Input; provenLock: ProvenLock };
 
 /** A map in memory whose mutators return the change that makes them durable. */
@@ -56,7 +63,7 @@ export async function loadWalletState(store: Store): Promise<WalletState> {
   const paymentRecordCodec = struct<PaymentRecord>({
     paymentBytes: bytes,
     signedAtMillis: varint,
-    isPendingTransfer: bool,
+    state: enumeration(0, ["resolved", "transfer", "tap", "recovering"]),
   });
   return {
     locks: await Table.load(store, "lock/", lockRecordCodec),

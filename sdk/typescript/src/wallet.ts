@@ -24,6 +24,7 @@ import {
   type Payment,
   type PaymentId,
   paymentCodec,
+  type Spend,
   sumAmounts,
 } from "./objects.js";
 import { isRetryable } from "./refusals.js";
@@ -31,10 +32,17 @@ import { Deadline, retryUntil } from "./retry.js";
 import { Store } from "./store.js";
 import { TlsTransport } from "./transport.js";
 import { verifyEvidence, verifyLockProof } from "./verifier.js";
-import { listSpendableRanges, loadWalletState, selectInputs, type WalletState } from "./wallet-state.js";
+import {
+  listSpendableRanges,
+  loadWalletState,
+  type PaymentRecord,
+  selectInputs,
+  type WalletState,
+} from "./wallet-state.js";
 
 const KEY_FILE_NAME = "owner.key";
 const PAYMENT_RETENTION_MILLIS = 24n * 3_600_000n;
+const MIN_RECOVERY_DELAY_MILLIS = 10_000n;
 const TRANSFER_TIMEOUT_MILLIS = 10_000;
 
 export type WalletOptions = LedgerOptions & GatewayOptions;
@@ -201,7 +209,7 @@ export class Wallet {
     });
   }
 
-  /** Repeats pending fundings and transfers, fetches lock proofs and incoming locks, and drops closed locks. */
+  /** Repeats pending fundings and transfers, refreshes the locks, and recovers the ranges of taps that no gateway saw. */
   synchronize(): Promise<Balance> {
     return this.#runLedgerTask(async () => {
       for (const [lockId, funding] of [...this.#state.fundings.entries]) await this.#submitFunding(lockId, funding);
@@ -253,7 +261,7 @@ export class Wallet {
       payee,
       paymentId,
     };
-    const signedSpend = { spend, signature: this.#key.sign(computeSpendId(this.network.networkId, spend)) };
+    const signedSpend = this.#signSpend(spend);
     const paymentBytes = encode(paymentCodec, { signedSpend, locks: selections.map(({ provenLock }) => provenLock) });
     await this.#store.write(
       ...selections.map(({ input, provenLock }) =>
@@ -262,7 +270,7 @@ export class Wallet {
       payments.set(recordKey, {
         paymentBytes,
         signedAtMillis: BigInt(Date.now()),
-        isPendingTransfer: payee.kind === "lock",
+        state: payee.kind === "lock" ? "transfer" : "tap",
       }),
     );
     return decode(paymentCodec, paymentBytes);
@@ -334,25 +342,57 @@ export class Wallet {
     return lockId;
   }
 
-  /** Repeats each transfer until the ledger has it or one of its locks is closed, and deletes old records. */
+  /** Follows each payment until the ledger has a spend of its ranges or one of its locks is closed, and deletes old records. */
   async #resolvePayments(): Promise<void> {
-    const { locks, payments } = this.#state;
+    const { payments } = this.#state;
+    const { confirmationDepth, batchIntervalMillis } = this.network;
     for (const [recordKey, record] of [...payments.entries].filter(([key]) => !this.#sendingRecordKeys.has(key))) {
-      if (!record.isPendingTransfer) {
-        const isExpired = BigInt(Date.now()) - record.signedAtMillis > PAYMENT_RETENTION_MILLIS;
-        if (isExpired) await this.#store.write(payments.delete(recordKey));
-        continue;
-      }
-      const payment = decode(paymentCodec, record.paymentBytes);
-      const { spend } = payment.signedSpend;
-      const hasLiveLocks = spend.inputs.every(({ lockId }) => locks.entries.has(lockId));
-      if (hasLiveLocks && (await this.ledger.getSpendStatus(spend)).certificate === undefined) {
-        // This rejects if the store has failed, in which case the record may not be durable.
-        await this.#store.write();
-        await this.#submitTransfer(payment);
-      } else {
-        await this.#store.write(payments.set(recordKey, { ...record, isPendingTransfer: false }));
+      const ageMillis = BigInt(Date.now()) - record.signedAtMillis;
+      if (record.state === "resolved") {
+        if (ageMillis > PAYMENT_RETENTION_MILLIS) await this.#store.write(payments.delete(recordKey));
+      } else if (
+        record.state !== "tap" ||
+        (ageMillis >= MIN_RECOVERY_DELAY_MILLIS && ageMillis >= (confirmationDepth + 1n) * batchIntervalMillis)
+      ) {
+        await this.#resolvePayment(recordKey, record);
       }
     }
   }
+
+  async #resolvePayment(recordKey: string, record: PaymentRecord): Promise<void> {
+    const { locks, payments } = this.#state;
+    const payment = decode(paymentCodec, record.paymentBytes);
+    const { spend } = payment.signedSpend;
+    const hasLiveLocks = spend.inputs.every(({ lockId }) => locks.entries.has(lockId));
+    const status = hasLiveLocks ? await this.ledger.getSpendStatus(spend) : undefined;
+    if (
+      status === undefined ||
+      status.certificate !== undefined ||
+      (record.state === "recovering" &&
+        (await this.ledger.getSpendStatus(createRecoverySpend(spend))).certificate !== undefined)
+    ) {
+      await this.#store.write(payments.set(recordKey, { ...record, state: "resolved" }));
+    } else if (record.state === "transfer") {
+      // This rejects if the store has failed, in which case the record may not be durable.
+      await this.#store.write();
+      await this.#submitTransfer(payment);
+    } else if (record.state === "recovering" || status.reversal === undefined) {
+      // A reversed tap is left to its gateway, because two spends of one range could split the votes.
+      await this.#store.write(payments.set(recordKey, { ...record, state: "recovering" }));
+      await this.#submitTransfer({ signedSpend: this.#signSpend(createRecoverySpend(spend)), locks: payment.locks });
+    }
+  }
+
+  #signSpend(spend: Spend): Payment["signedSpend"] {
+    return { spend, signature: this.#key.sign(computeSpendId(this.network.networkId, spend)) };
+  }
+}
+
+/** Returns the spend of the ranges of `spend` to their owner's account. It is deterministic, so it needs no record. */
+function createRecoverySpend(spend: Spend): Spend {
+  return {
+    ...spend,
+    payee: { kind: "account", account: spend.owner },
+    paymentId: { terminalId: 0n, nonce: spend.paymentId.nonce },
+  };
 }

@@ -13,6 +13,7 @@ export const NETWORK_FILE: NetworkFile = {
     ledger_key: ANCHORS.ledgerKey,
     genesis_time_millis: Date.now(),
     batch_interval_millis: 1_000,
+    confirmation_depth: 1,
     accept_margin_millis: 86_400_000,
     lock_lifetime_millis: 30 * 86_400_000,
   },

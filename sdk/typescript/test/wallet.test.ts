@@ -6,7 +6,14 @@ import { encode, type Hex, varint } from "../src/codec.js";
 import { computeHash, generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import type { LockStatus } from "../src/ledger.js";
-import { batchHeaderCodec, computeLockId, type Input, type Invoice, type LockTerms } from "../src/objects.js";
+import {
+  batchHeaderCodec,
+  computeLockId,
+  type Input,
+  type Invoice,
+  type LockTerms,
+  type Spend,
+} from "../src/objects.js";
 import { CallError } from "../src/transport.js";
 import { verifyPayment } from "../src/verifier.js";
 import { Wallet } from "../src/wallet.js";
@@ -17,6 +24,8 @@ const [SUBMIT_OPERATIONS, GET_TIME, GET_LOCK, GET_OWNER_LOCKS, GET_SPEND_STATUSE
   301, 310, 315, 316, 318, 320, 400,
 ];
 const { networkId } = ANCHORS;
+const UNKNOWN_SPEND = { refundedAmount: 0n, confirmedHeight: 0n };
+const DECISION = { outcome: "settled", height: 1n };
 
 function createLockStatus(owner: Hex, amount: bigint, terms: Partial<LockTerms> = {}): LockStatus {
   const fallbackTimeMillis = NETWORK.genesisTimeMillis + NETWORK.lockLifetimeMillis;
@@ -62,7 +71,7 @@ async function createWallet(context: TestContext, ...amounts: bigint[]) {
     [GET_LOCK]: (lockId: Hex) =>
       statuses.find(({ lock }) => computeLockId(networkId, lock) === lockId) ??
       Promise.reject(new CallError("NOT_FOUND", lockId)),
-    [GET_SPEND_STATUSES]: () => [{ refundedAmount: 0n, confirmedHeight: 0n }],
+    [GET_SPEND_STATUSES]: () => [UNKNOWN_SPEND],
   });
   const directory = createDirectory();
   const wallet = await Wallet.create(NETWORK, directory, { transport, hedgeDelayMillis: 60_000 });
@@ -194,6 +203,47 @@ test("a refusal by a second gateway leaves a transfer pending", async (context) 
   transport.handlers[SUBMIT_PAYMENTS] = () => outcomes.splice(0, 1);
   assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "pending");
 });
+
+test("an overdue tap that the ledger does not know is spent to the own account until that settles", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
+  transport.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "accepted" }];
+  const { inputs } = (await wallet.pay(createInvoice(280n))).signedSpend.spend;
+  await wallet.synchronize();
+  assert.equal(transport.getCalls(SUBMIT_PAYMENTS).length, 0);
+
+  context.mock.timers.tick(10_000);
+  await wallet.synchronize();
+  transport.handlers[GET_SPEND_STATUSES] = () => [{ ...UNKNOWN_SPEND, reversal: DECISION }];
+  const restarted = await openAfterCrash();
+  await restarted.synchronize();
+  transport.handlers[GET_SPEND_STATUSES] = ([{ paymentId }]: [Spend]) => [
+    { ...UNKNOWN_SPEND, certificate: paymentId.terminalId === 0n ? DECISION : undefined },
+  ];
+  await restarted.synchronize();
+
+  const [first, ...repetitions] = transport
+    .getCalls(SUBMIT_PAYMENTS)
+    .map(({ request }) => (request as [PaymentRequest])[0].payment);
+  assert.ok(first !== undefined && verifyPayment(ANCHORS, first).valid);
+  assert.deepEqual(first.signedSpend.spend.inputs, inputs);
+  assert.deepEqual(first.signedSpend.spend.payee, { kind: "account", account: wallet.publicKey });
+  assert.deepEqual(repetitions, [first]);
+});
+
+for (const field of ["certificate", "reversal"]) {
+  test(`an overdue tap whose ${field} the ledger has is not spent again`, async (context) => {
+    const { wallet, transport } = await createWallet(context, 1_000n);
+    context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
+    transport.handlers[GET_SPEND_STATUSES] = () => [{ ...UNKNOWN_SPEND, [field]: DECISION }];
+    await wallet.pay(createInvoice(280n));
+    context.mock.timers.tick(10_000);
+    await wallet.synchronize();
+
+    assert.equal(transport.getCalls(GET_SPEND_STATUSES).length, 1);
+    assert.equal(transport.getCalls(SUBMIT_PAYMENTS).length, 0);
+  });
+}
 
 test("the key file is private, is never replaced, and does not open without its state", async (context) => {
   const { wallet, directory } = await createWallet(context);

@@ -1,11 +1,13 @@
 // Taps and transfers against a cluster with faults. The process may be killed at any time, and resumes from DIRECTORY.
 // Usage: node load.js prepare|run|finish CLUSTER_DIRECTORY TERMINAL_API_KEY_FILE DIRECTORY
 // Each line of DIRECTORY/events is "EVENT SPEND_HEX". After "finish", every "begun" line has a line with its outcome.
+// A "recovering" line holds a wallet's spend of an overdue tap's ranges to its own account.
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { appendFileSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { generateHex } from "../../src/crypto.js";
 import type { PaymentRequest } from "../../src/gateway.js";
 import {
   CallError,
@@ -26,6 +28,7 @@ import {
   TlsTransport,
   Wallet,
 } from "../../src/index.js";
+import { Deadline, retryUntil } from "../../src/retry.js";
 
 const WALLET_COUNT = 4;
 const LOCK_AMOUNT = 1_000_000_000n;
@@ -39,11 +42,13 @@ const eventFile = join(directory, "events");
 const walletDirectories = Array.from({ length: WALLET_COUNT }, (_, index) => join(directory, `wallet-${index}`));
 const transfersById = new Map<Hex, Spend>();
 
-/** `Wallet.send` returns only a spend ID, so the spend is taken from its request. */
+/** A wallet does not return the spends that it submits itself, so they are taken from its requests. */
 class RecordingTransport extends TlsTransport {
   override call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
     for (const { payment } of method.id === SUBMIT_PAYMENTS ? (request as PaymentRequest[]) : []) {
-      transfersById.set(computeSpendId(network.networkId, payment.signedSpend.spend), payment.signedSpend.spend);
+      const { spend } = payment.signedSpend;
+      if (spend.payee.kind === "account") recordEvent("recovering", spend);
+      else transfersById.set(computeSpendId(network.networkId, spend), spend);
     }
     return super.call(endpoint, method, request, timeoutMillis);
   }
@@ -55,6 +60,22 @@ function recordEvent(event: string, spend: Spend): void {
 
 function openTerminal(): Promise<Terminal> {
   return Terminal.open(network, join(directory, "terminal"), readFileSync(apiKeyFile, "utf8"));
+}
+
+function readEvents(): { event: string; spendHex: string; spend: Spend }[] {
+  return readFileSync(eventFile, "utf8")
+    .trim()
+    .split("\n")
+    .map((line) => {
+      const [event = "", spendHex = ""] = line.split(" ");
+      return { event, spendHex, spend: decode(spendCodec, parseHex(spendHex)) };
+    });
+}
+
+function openWallets(): Promise<Wallet[]> {
+  return Promise.all(
+    walletDirectories.map((path) => Wallet.open(network, path, { transport: new RecordingTransport() })),
+  );
 }
 
 async function prepareWallet(walletDirectory: string): Promise<void> {
@@ -91,9 +112,7 @@ async function runTransfers(wallet: Wallet, recipient: Hex): Promise<never> {
 
 async function runLoad(): Promise<void> {
   const terminal = await openTerminal();
-  const wallets = await Promise.all(
-    walletDirectories.map((path) => Wallet.open(network, path, { transport: new RecordingTransport() })),
-  );
+  const wallets = await openWallets();
   await Promise.all(
     wallets.flatMap((wallet, index) => [
       runTaps(wallet, terminal),
@@ -107,14 +126,9 @@ async function runLoad(): Promise<void> {
 async function finishTaps(): Promise<void> {
   const terminal = await openTerminal();
   await terminal.awaitReversals(TIMEOUT_MILLIS);
-  const lastEventBySpend = new Map<string, string>();
-  for (const line of readFileSync(eventFile, "utf8").trim().split("\n")) {
-    const [event = "", spendHex = ""] = line.split(" ");
-    lastEventBySpend.set(spendHex, event);
-  }
-  for (const [spendHex, event] of lastEventBySpend) {
-    const spend = decode(spendCodec, parseHex(spendHex));
-    if (spend.payee.kind !== "account") continue;
+  const lastEntries = new Map(readEvents().map((entry) => [entry.spendHex, entry]));
+  for (const { event, spendHex, spend } of lastEntries.values()) {
+    if (spend.payee.kind !== "account" || event === "recovering") continue;
     const state = (await terminal.getTap(spend.paymentId))?.state;
     if (event === "begun") recordEvent(state === "accepted" ? "accepted" : "aborted", spend);
     else assert.equal(state, event === "accepted" ? "accepted" : "reversed", `the stored state of ${spendHex}`);
@@ -123,5 +137,27 @@ async function finishTaps(): Promise<void> {
   await terminal.close();
 }
 
+/** Adds a tap that no terminal receives, and waits until the ledger has a spend of the ranges of every tap. */
+async function recoverRanges(): Promise<void> {
+  const wallets = await openWallets();
+  const [wallet] = wallets as [Wallet];
+  const paymentId = { terminalId: 1n, nonce: generateHex(16) };
+  const lostPayment = await wallet.pay({ payee: network.ledgerKey, amount: 100n, paymentId });
+  recordEvent("aborted", lostPayment.signedSpend.spend);
+  const spentRanges = new Set<string>();
+  await retryUntil("the recovery of the taps' ranges", new Deadline(TIMEOUT_MILLIS), async () => {
+    await Promise.all(wallets.map((openWallet) => openWallet.synchronize()));
+    const spends = readEvents().flatMap(({ spend }) => (spend.payee.kind === "account" ? [spend] : []));
+    const formatRange = ({ inputs }: Spend) => `${inputs[0]?.lockId}:${inputs[0]?.offset}`;
+    for (const spend of spends) {
+      if (!spentRanges.has(formatRange(spend)) && (await wallet.ledger.getSpendStatus(spend)).certificate) {
+        spentRanges.add(formatRange(spend));
+      }
+    }
+    return spends.every((spend) => spentRanges.has(formatRange(spend))) ? true : undefined;
+  });
+  await Promise.all(wallets.map((openWallet) => openWallet.close()));
+}
+
 if (mode === "prepare") await Promise.all(walletDirectories.map(prepareWallet));
-else await (mode === "run" ? runLoad() : finishTaps());
+else await (mode === "run" ? runLoad() : finishTaps().then(recoverRanges));

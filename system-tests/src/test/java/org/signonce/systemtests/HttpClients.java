@@ -145,7 +145,13 @@ final class HttpClients implements Scenario {
                 String id = submitUntilTimeout(payment, drawTimeoutMillis());
                 TapOutcome outcome = id.isEmpty() ? TapOutcome.TIMED_OUT : TapOutcome.ACCEPTED;
                 context.getCounters().increment(id.isEmpty() ? "http.failed" : "http.accepted");
-                history.recordTap(payment.spend().encode(), payment.spend().amount(), SenderKind.HONEST, outcome, 0, 0);
+                history.recordTap(
+                        payment.spend().encode(),
+                        payment.spend().amount(),
+                        SenderKind.HONEST,
+                        outcome,
+                        0,
+                        System.currentTimeMillis());
                 if (id.isEmpty()) {
                     followUps.add(context.startTask(() -> reversePayment(payment)));
                 } else if (random.nextInt(20) == 0) {

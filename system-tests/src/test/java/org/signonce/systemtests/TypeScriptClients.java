@@ -9,10 +9,13 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.runtime.config.AtomicFiles;
@@ -30,6 +33,8 @@ final class TypeScriptClients implements Scenario {
     private RunContext context;
     private Path directory;
     private RunContext.RunningTask load;
+
+    private record Event(String name, Spend spend) {}
 
     @Override
     public void configureCluster(RunContext runContext) throws Exception {
@@ -63,21 +68,36 @@ final class TypeScriptClients implements Scenario {
         load.await();
         runProcess(SDK, createCommand("finish").toArray());
         HistoryWriter history = context.createHistoryWriter("typescript");
-        for (String line : Files.readAllLines(directory.resolve("events"))) {
-            String[] fields = line.split(" ", 2);
-            recordEvent(history, fields[0], HexFormat.of().parseHex(fields[1]));
-        }
+        List<Event> events = Files.readAllLines(directory.resolve("events")).stream()
+                .map(this::parseEvent)
+                .toList();
+        Set<List<Input>> recoveredInputs = events.stream()
+                .filter(event -> event.name.equals("recovering"))
+                .map(event -> event.spend.inputs())
+                .collect(Collectors.toSet());
+        events.forEach(event -> recordEvent(history, event, recoveredInputs.contains(event.spend.inputs())));
     }
 
-    private void recordEvent(HistoryWriter history, String event, byte[] encodedSpend) {
-        context.getCounters().increment("typescript." + event);
-        if (event.equals("reversed")) {
-            history.recordReversalReceipt(encodedSpend, 0);
-        } else if (!event.equals("begun")) {
-            Spend spend = Codec.of(Spend::readFrom)
-                    .decode(context.getDirectory().parameters().networkId(), encodedSpend);
-            TapOutcome outcome = TapOutcome.valueOf(event.toUpperCase(Locale.ROOT));
-            history.recordTap(encodedSpend, spend.amount(), SenderKind.HONEST, outcome, 0, 0);
+    private Event parseEvent(String line) {
+        String[] fields = line.split(" ", 2);
+        Spend spend = Codec.of(Spend::readFrom)
+                .decode(
+                        context.getDirectory().parameters().networkId(),
+                        HexFormat.of().parseHex(fields[1]));
+        return new Event(fields[0], spend);
+    }
+
+    /** The checker's honest sender signs each range once. The script itself checks that a recovered range returned. */
+    private void recordEvent(HistoryWriter history, Event event, boolean isSignedTwice) {
+        context.getCounters().increment("typescript." + event.name);
+        switch (event.name) {
+            case "begun", "recovering" -> {}
+            case "reversed" -> history.recordReversalReceipt(event.spend.encode(), 0);
+            default -> {
+                TapOutcome outcome = TapOutcome.valueOf(event.name.toUpperCase(Locale.ROOT));
+                SenderKind sender = isSignedTwice ? SenderKind.CHEATING : SenderKind.HONEST;
+                history.recordTap(event.spend.encode(), event.spend.amount(), sender, outcome, 0, 0);
+            }
         }
     }
 
