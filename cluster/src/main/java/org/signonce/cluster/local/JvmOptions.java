@@ -27,6 +27,7 @@ public final class JvmOptions {
     private static final String USER_OPTIONS_VARIABLE = "SIGNONCE_NODE_JAVA_OPTS";
     private static final int SMALL_MACHINE_CORES = 4;
     private static final long MIN_INITIAL_HEAP_MIB = 256;
+    private static final long MAX_YOUNG_HEAP_MIB = 256;
     private static final long MIB = 1 << 20;
 
     private JvmOptions() {}
@@ -62,7 +63,7 @@ public final class JvmOptions {
                 .map(entry -> Path.of(entry).toAbsolutePath().toString());
     }
 
-    /** {@code reservedHeapMib} is the part of the heap that the node touches at its start, or 0. */
+    /** {@code reservedHeapMib} is the heap that a guarantor or watchtower touches at its start, or 0. Others touch half. */
     static List<String> createNodeOptions(Topology topology, Role role, int nodeCount, long reservedHeapMib) {
         List<String> options = new ArrayList<>(REQUIRED);
         // The heap limit is a ceiling, not a reservation: only a few nodes of a cluster ever approach it.
@@ -82,12 +83,9 @@ public final class JvmOptions {
                     "-XX:ParallelGCThreads=4",
                     "-XX:ConcGCThreads=1",
                     "-XX:CICompilerCount=3"));
-            long initialMib = Math.min(
-                    heapMib,
-                    Math.clamp(
-                            memoryMib / 2 / nodeCount,
-                            MIN_INITIAL_HEAP_MIB,
-                            Math.max(MIN_INITIAL_HEAP_MIB, reservedHeapMib)));
+            long roleMib = role == Role.GATEWAY || role == Role.LEDGER ? reservedHeapMib / 2 : reservedHeapMib;
+            long initialMib =
+                    Math.min(heapMib, Math.max(MIN_INITIAL_HEAP_MIB, Math.min(roleMib, memoryMib / 2 / nodeCount)));
             options.add("-Xms" + initialMib + "m");
             if (initialMib > MIN_INITIAL_HEAP_MIB) {
                 options.addAll(createPreTouchOptions(initialMib));
@@ -104,7 +102,7 @@ public final class JvmOptions {
     private static List<String> createPreTouchOptions(long initialMib) {
         List<String> options = new ArrayList<>(List.of(
                 "-XX:+AlwaysPreTouch",
-                "-Xmn" + initialMib / 4 + "m",
+                "-Xmn" + Math.min(MAX_YOUNG_HEAP_MIB, initialMib / 3) + "m",
                 // What survives one collection is a lock table, which should not be copied again.
                 "-XX:MaxTenuringThreshold=1",
                 // An expansion is touched inside the pause, so the heap grows only by the regions that it needs.

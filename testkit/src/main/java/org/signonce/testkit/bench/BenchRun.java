@@ -33,7 +33,7 @@ import org.signonce.testkit.workload.Workload;
 /** Runs one worker's share of a workload: start, fund, warm up, measure, drain, export and check. */
 public final class BenchRun implements AutoCloseable {
     /** A node allocates and retains heap in proportion to the transfers per second. */
-    private static final double RATE_PER_HEAP_MIB = 100;
+    private static final double RATE_PER_HEAP_MIB = 75;
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
     private static final int PROGRESS_INTERVAL_SECONDS = 10;

@@ -33,6 +33,9 @@ import org.signonce.testkit.workload.TrafficSpec;
 
 /** Takes purchases through a production {@link TerminalHost} and records each outcome. Runs on one event loop. */
 final class TapDriver implements TerminalObserver {
+    /** Taps start once per tick. The log may be written more often, so that their intents do not wait a second time. */
+    private static final int WRITES_PER_TICK = 4;
+
     private static final int GATES_PER_MERCHANT = 2;
     private static final long MAX_ABORT_DELAY_NANOS = 20_000_000;
     private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(1);
@@ -63,7 +66,7 @@ final class TapDriver implements TerminalObserver {
         this.duplicateSender = new GatewayClient(environment);
         this.credentials = new GatewayCredential[merchants.getCount() * GATES_PER_MERCHANT];
         TerminalConfig config = TerminalConfig.DEFAULT
-                .withFlushIntervalMicros(traffic.terminalFlushIntervalMicros())
+                .withFlushIntervalMicros(traffic.terminalFlushIntervalMicros() / WRITES_PER_TICK)
                 .withThrottle(traffic.terminalThrottle());
         this.terminals = TerminalHost.open(environment, directory, config, (_, _) -> null, this);
     }
