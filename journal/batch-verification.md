@@ -17,8 +17,8 @@ I/O could reach the target.
 No maintained Java library verifies Ed25519 in batches, and the system must be Java. The code handles public values only; signing
 stays in Corretto.
 
-Each vector lane holds a different signature, so no shuffles are needed. Each lane also checks its own equation. That costs one
-more term per lane and confines a forged signature's damage: only its lane, an eighth or a quarter of the batch, is verified again singly.
+In the first design each vector lane held a different signature and checked its own equation by Straus's method, so a forged
+signature sent only its lane to single verification. The bucket method below replaced it.
 
 ## The field multiplication
 
@@ -44,12 +44,40 @@ wait for the scalar stores of the table lookup), 8% table moves, 12% scalar arit
 
 Aligning the arrays to 64 bytes gained a further 9% per multiplication in a microbenchmark, but needs a JVM flag that pads every object. Pippenger's
 method would save about a quarter of the multi-scalar multiplication at 128 signatures (calculated), but needs a scatter per addition.
-Neither was adopted.
+Neither was adopted then.
+
+## The bucket method, and hints
+
+At 55,000/s the five verifications were still 100 of 384 us. The multiplication was at the hardware's limit (about 190 vector
+operations in 60 ns with both hyperthreads busy), so only fewer multiplications could help.
+
+Pippenger's method does not need the scatter after all. Each lane takes one digit position and adds all points in descending order of
+their digits, copying its running sum when the digit drops; the copies add up to the position's sum. There is no table per point, and
+an addition takes 7 multiplications instead of 8. Limb arithmetic replaced `BigInteger` in the same commit. `SignatureBenchmark`, both
+versions at the same time on a busy machine, in microseconds (single verification: 43):
+
+| Batch size | 8 | 32 | 128 | 256 | 512 | 1,024 |
+|---|---|---|---|---|---|---|
+| Straus | 25.8 | 16.7 | 13.3 | 12.0 | 12.2 | 11.9 |
+| Buckets | 24.6 | 14.6 | 11.3 | 10.2 | 9.4 | 8.8 |
+
+The estimate was a factor of 1.9 at 400 signatures; it is 1.3. A set that fails is now halved until 12 signatures remain, since one
+equation covers all lanes. Aligning arrays to 64 bytes gained nothing this time.
+
+The two square roots of point decompression were then 36% of the time. The gateway has to take them anyway, so it passes both x
+coordinates to the guarantors, which check them with the same curve equation and sign test as a root of their own. That costs 64 bytes
+per vote request entry. The ledger gets no hints, because they would be written to four disks. In whole-system profiles a guarantor's
+verification fell from 17.5 us (batches of 180) to about 9 (280), with both changes.
+
+A mistake: hints appear only once the warm-up has finished, in real time, so a simulator seed no longer repeated. The simulator now runs
+without the Vector API module.
 
 ## Warm-up
 
 Before the optimizing compiler has compiled it, the vector code takes 3 to 17 ms per signature. A process therefore starts with
 Corretto. After 1,000 batched signatures, a background thread runs the vector code until it measures it to be faster.
+At first it backed off between rounds from the start. On real machines half of all processes then never
+reached the compiler's thresholds and stayed on Corretto for the whole run; it now backs off only after 4 s of CPU time.
 A process without that compiler or without the incubator module stays on Corretto, with the same results.
 
 ## One acceptance rule
