@@ -3,18 +3,12 @@ package org.signonce.protocol.crypto;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies many signatures together. Each result equals that of {@link PublicKey#verify}. Not thread-safe. */
 public final class SignatureBatch {
     /** Below this size, the doublings that a batch shares cost more than single verifications. */
     private static final int MIN_VECTOR_BATCH_SIZE = 6;
-
-    /** From this size on, two threads nearly halve the delay for about a tenth more CPU time. */
-    private static final int MIN_PARALLEL_BATCH_SIZE = 256;
-
-    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 8;
 
     private static final ThreadLocal<VectorBatchVerifier> VERIFIER =
             ThreadLocal.withInitial(() -> new VectorBatchVerifier());
@@ -44,7 +38,7 @@ public final class SignatureBatch {
         return verify((_, _) -> {});
     }
 
-    /** Also passes each hint that the verification happens to compute, with the index of its signature and on any thread. */
+    /** Also passes each hint that the verification happens to compute, with the index of its signature. */
     public boolean[] verify(ObjIntConsumer<SignatureHint> hintConsumer) {
         boolean[] valid = new boolean[entries.size()];
         if (valid.length >= MIN_VECTOR_BATCH_SIZE) {
@@ -60,17 +54,15 @@ public final class SignatureBatch {
     }
 
     private void proveValid(boolean[] proven, ObjIntConsumer<SignatureHint> hintConsumer) {
-        boolean isParallel = proven.length >= MIN_PARALLEL_BATCH_SIZE && HAS_SPARE_CORES;
-        int chunkCount = Math.max(isParallel ? 2 : 1, Math.ceilDiv(proven.length, VectorBatchVerifier.MAX_BATCH_SIZE));
+        int chunkCount = Math.ceilDiv(proven.length, VectorBatchVerifier.MAX_BATCH_SIZE);
         int chunkSize = Math.ceilDiv(proven.length, chunkCount * VectorField.LANES) * VectorField.LANES;
-        IntStream chunkIndexes = IntStream.range(0, Math.ceilDiv(proven.length, chunkSize));
-        (isParallel ? chunkIndexes.parallel() : chunkIndexes).forEach(chunkIndex -> {
-            int start = chunkIndex * chunkSize;
+        for (int start = 0; start < proven.length; start += chunkSize) {
+            int firstIndex = start;
             boolean[] chunk = VERIFIER.get()
                     .proveValid(
                             entries.subList(start, Math.min(start + chunkSize, proven.length)),
-                            (hint, index) -> hintConsumer.accept(hint, start + index));
+                            (hint, index) -> hintConsumer.accept(hint, firstIndex + index));
             System.arraycopy(chunk, 0, proven, start, chunk.length);
-        });
+        }
     }
 }
