@@ -2,7 +2,8 @@
 """Runs cases of races.md and ask-all-or-hedge.md. Usage, from the repository root: SCRIPT CASE...
 
 A case is a list of options joined by "+", such as "slow+silent+ask-all". Each one changes workloads/races.json, from
-which the cheating is removed unless the case has "races". A number is the rate.
+which the cheating is removed unless the case has "races". With "no-races" only the races are removed.
+A number is the rate.
 """
 
 import collections
@@ -33,7 +34,9 @@ def create_workload(options):
     )
     behaviors = [BEHAVIORS[option] for option in options if option in BEHAVIORS]
     workload["operators"] = [{"operator": index, **behavior} for index, behavior in enumerate(behaviors)]
-    if "races" not in options:
+    if "no-races" in options:
+        del workload["cheating"]["races"]
+    elif "races" not in options:
         workload["cheating"] = {}
     if "equivocating" in options:
         workload["cheating"]["double_spends"] = {"rate_per_second": 40}

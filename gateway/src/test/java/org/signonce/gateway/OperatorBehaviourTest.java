@@ -136,6 +136,21 @@ class OperatorBehaviourTest {
     }
 
     @Test
+    void spendThatTheFirstQuorumRefusesGoesToNoOtherOperator() {
+        GatewayFixture fixture = new GatewayFixture(5);
+        Payer payer = fixture.createPayer();
+        fixture.submitPayment(payer.signPayment());
+        Payment payment = payer.signPayment();
+        Spend rival = payer.signConflict(payment).spend();
+        fixture.guarantors.forEach(guarantor -> guarantor.tryRecord(rival));
+        int previousCount = fixture.countRequestedVotes();
+
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ofRefusal(RefusalCode.CONFLICT));
+        fixture.runBatches(1);
+        assertThat(fixture.countRequestedVotes() - previousCount).isEqualTo(3);
+    }
+
+    @Test
     void onlyValidEvidenceStopsAnOperatorFromCounting() {
         GatewayFixture fixture = new GatewayFixture(6);
         Payer payer = fixture.createPayer();

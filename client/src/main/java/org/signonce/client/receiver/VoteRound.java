@@ -20,7 +20,7 @@ import org.signonce.runtime.metrics.Counter;
  * Collects the votes for one batch of valid payments of one committee.
  *
  * <p>It asks the best-ranked quorum first, unless configured to ask everyone. The other operators are asked for a
- * payment as soon as one operator fails it, and for all undecided payments after the hedge delay. The round goes on
+ * payment as soon as one operator fails it (after a conflict, once all that were asked have answered), and for all undecided payments after the hedge delay. The round goes on
  * after its decisions, until every call has ended, so that late votes reach the watchtowers.
  */
 final class VoteRound<T extends CertificateRequest> {
@@ -193,7 +193,8 @@ final class VoteRound<T extends CertificateRequest> {
             if (rule.tryDecide(request)) {
                 decided.add(request);
             } else if ((request.failedMask | (request.askedMask & rule.excludedMask())) != 0
-                    && (request.askedMask | rule.excludedMask()) != committeeMask) {
+                    && (request.askedMask | rule.excludedMask()) != committeeMask
+                    && !awaitsRacedAnswers(request)) {
                 failing.add(request);
             }
         }
@@ -210,6 +211,14 @@ final class VoteRound<T extends CertificateRequest> {
             askOtherMembers(failing);
             advance(failing);
         }
+    }
+
+    /**
+     * After a conflict, the answers that are still due may rule a quorum out. Waiting for them, at most until the hedge
+     * delay, also puts a shard's raced payments into one further request instead of one per answer.
+     */
+    private static boolean awaitsRacedAnswers(CertificateRequest request) {
+        return request.hasConflict && (request.askedMask & ~(request.votedMask | request.failedMask)) != 0;
     }
 
     private void scheduleReport() {
