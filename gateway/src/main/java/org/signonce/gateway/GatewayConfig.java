@@ -14,7 +14,7 @@ import org.signonce.protocol.Committee;
  *     operator stalls, and is off because it costs n / k times the guarantors' work. Turn it on where capacity is ample
  *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
  * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
- * @param maxHedgeDelayMillis the longest such wait
+ * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
  * @param minPaymentsInFlight the lowest value at which a committee's adaptive limit on undecided payments starts
  * @param maxPaymentsInFlight the limit on undecided payments of all committees
  * @param deadlineMillis the latency at which a payment is too late; the adaptive limit refuses what would exceed it

@@ -87,6 +87,19 @@ class OperatorBehaviourTest {
     }
 
     @Test
+    void operatorsThatAreAllSlowCauseFewHedges() {
+        GatewayFixture fixture = new GatewayFixture(3);
+        Payer payer = fixture.createPayer();
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(170));
+        measureLatencies(fixture, payer, 10);
+        int previousCount = fixture.countRequestedVotes();
+
+        measureLatencies(fixture, payer, 50);
+
+        assertThat(fixture.countRequestedVotes() - previousCount).isLessThan(50 * 7 / 2);
+    }
+
+    @Test
     void distantOperatorLeavesTheQuorumForANearerOne() {
         GatewayFixture fixture = new GatewayFixture(3);
         Payer payer = fixture.createPayer();

@@ -91,6 +91,14 @@ public final class GatewayRouter {
         }));
     }
 
+    /** Returns all members of the groups of {@code gateways}. */
+    List<Endpoint> listGroupMembers(List<Endpoint> gateways) {
+        return groups.stream()
+                .filter(members -> !Collections.disjoint(members, gateways))
+                .flatMap(List::stream)
+                .toList();
+    }
+
     void suspend(Endpoint gateway) {
         suspended.add(gateway);
     }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -23,7 +24,7 @@ public final class PaymentDispatcher {
     private static final Duration TICK = Duration.ofMillis(5);
     private static final int MAX_ATTEMPTS = 3;
 
-    /** Only a payment that is accepted within the hedge delay earns hedges, so hedging stops in an overload. */
+    /** Only a payment that is accepted quickly earns hedges, so hedging stops in an overload. */
     private static final double HEDGES_PER_PAYMENT = 0.1;
 
     private static final double MAX_HEDGE_BUDGET = 5_000;
@@ -34,8 +35,8 @@ public final class PaymentDispatcher {
     private final GatewayClient client;
     private final long minHedgeDelayMillis;
 
-    /** When each gateway last accepted a payment within the hedge delay. */
-    private final Map<Endpoint, Long> lastFastAnswerMillis = new HashMap<>();
+    /** When each gateway last accepted or refused a payment. */
+    private final Map<Endpoint, Long> lastAnswerMillis = new HashMap<>();
 
     private Map<Endpoint, List<Dispatch>> unsentByGateway = new LinkedHashMap<>();
     private List<Dispatch> active = new ArrayList<>();
@@ -52,7 +53,6 @@ public final class PaymentDispatcher {
         private final List<Endpoint> gateways = new ArrayList<>(1);
         private long hedgeTimeMillis;
         private int unansweredCount;
-        private boolean firstGatewayAnswered;
         private boolean finished;
 
         private Dispatch(
@@ -73,10 +73,6 @@ public final class PaymentDispatcher {
             // No reversal follows a wallet's spend, and one gateway's refusal does not cover another's attempt.
             boolean undecided = request.credential() == null && gateways.size() > 1 && !outcome.isAccepted();
             callback.accept(undecided ? PaymentOutcome.PENDING : outcome);
-        }
-
-        private void finishAtDeadline() {
-            finish(request.credential() == null ? PaymentOutcome.PENDING : PaymentOutcome.TIMED_OUT);
         }
     }
 
@@ -102,9 +98,7 @@ public final class PaymentDispatcher {
 
     private boolean queueAttempt(Dispatch dispatch) {
         dispatch.hedgeTimeMillis = Long.MAX_VALUE;
-        Endpoint gateway = dispatch.gateways.size() == MAX_ATTEMPTS
-                ? null
-                : router.selectGateway(dispatch.request.payment().spend().partitionKey(), dispatch.gateways);
+        Endpoint gateway = dispatch.gateways.size() == MAX_ATTEMPTS ? null : selectGateway(dispatch);
         if (gateway == null) {
             return false;
         }
@@ -115,6 +109,15 @@ public final class PaymentDispatcher {
         }
         unsentByGateway.computeIfAbsent(gateway, _ -> new ArrayList<>()).add(dispatch);
         return true;
+    }
+
+    /** Two silent gateways suggest that their site is unreachable, so the next attempt prefers another group. */
+    private @Nullable Endpoint selectGateway(Dispatch dispatch) {
+        long partitionKey = dispatch.request.payment().spend().partitionKey();
+        Endpoint gateway = dispatch.unansweredCount < 2
+                ? null
+                : router.selectGateway(partitionKey, router.listGroupMembers(dispatch.gateways));
+        return gateway == null ? router.selectGateway(partitionKey, dispatch.gateways) : gateway;
     }
 
     private boolean queueHedge(Dispatch dispatch) {
@@ -149,41 +152,53 @@ public final class PaymentDispatcher {
         if (gateway.equals(dispatch.gateways.getFirst())) {
             meanLatencyMillis += LATENCY_GAIN * (nowMillis - dispatch.startMillis - meanLatencyMillis);
         }
-        if (dispatch.gateways.size() == 1 && nowMillis < dispatch.hedgeTimeMillis) {
+        if (nowMillis - dispatch.startMillis < 3 * minHedgeDelayMillis / 2) {
             hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGES_PER_PAYMENT);
-            lastFastAnswerMillis.put(gateway, nowMillis);
         }
     }
 
-    /** One late payment must not move all traffic away from a gateway that accepts the others in time. */
-    private void suspendIfSilent(Dispatch dispatch) {
-        Endpoint gateway = dispatch.gateways.getFirst();
+    /**
+     * Suspends those of the first {@code attemptCount} gateways of {@code dispatch} that have since answered nothing. One
+     * late payment must not move all traffic away from a gateway that answers the others.
+     */
+    private void suspendSilentGateways(Dispatch dispatch, int attemptCount) {
         long sinceMillis = dispatch.startMillis + minHedgeDelayMillis / 2;
-        if (!dispatch.firstGatewayAnswered
-                && lastFastAnswerMillis.getOrDefault(gateway, Long.MIN_VALUE) < sinceMillis) {
-            router.suspend(gateway);
+        for (int index = 0; index < attemptCount; index++) {
+            Endpoint gateway = dispatch.gateways.get(index);
+            if (lastAnswerMillis.getOrDefault(gateway, Long.MIN_VALUE) < sinceMillis) {
+                router.suspend(gateway);
+            }
         }
+    }
+
+    private void finishAtDeadline(Dispatch dispatch) {
+        if (dispatch.deadlineMillis - dispatch.startMillis > 2 * minHedgeDelayMillis) {
+            suspendSilentGateways(dispatch, dispatch.gateways.size());
+        }
+        dispatch.finish(dispatch.request.credential() == null ? PaymentOutcome.PENDING : PaymentOutcome.TIMED_OUT);
     }
 
     private void handleOutcome(Dispatch dispatch, Endpoint gateway, PaymentOutcome outcome) {
         dispatch.unansweredCount--;
-        dispatch.firstGatewayAnswered |= gateway.equals(dispatch.gateways.getFirst());
         RefusalCode refusal = outcome.refusal();
         boolean gatewayFailed = refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.NO_TIME_BOUND;
         if (gatewayFailed) {
             router.suspend(gateway);
         }
+        long nowMillis = environment.getMonotonicMillis();
+        if (outcome.isAccepted() || refusal != null) {
+            lastAnswerMillis.put(gateway, nowMillis);
+        }
         if (dispatch.finished) {
             return;
         }
-        long nowMillis = environment.getMonotonicMillis();
         if (outcome.isAccepted()) {
             recordAcceptance(dispatch, gateway, nowMillis);
         }
         if (nowMillis > dispatch.deadlineMillis) {
-            dispatch.finishAtDeadline();
+            finishAtDeadline(dispatch);
         } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
-            suspendIfSilent(dispatch);
+            suspendSilentGateways(dispatch, dispatch.gateways.indexOf(gateway));
             dispatch.finish(outcome);
         } else {
             boolean retried = (gatewayFailed || outcome.status() == PaymentOutcome.Status.PENDING)
@@ -211,7 +226,7 @@ public final class PaymentDispatcher {
                 continue;
             }
             if (nowMillis >= dispatch.deadlineMillis) {
-                dispatch.finishAtDeadline();
+                finishAtDeadline(dispatch);
                 continue;
             }
             if (nowMillis >= dispatch.hedgeTimeMillis) {

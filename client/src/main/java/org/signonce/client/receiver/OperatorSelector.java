@@ -49,6 +49,7 @@ final class OperatorSelector {
     private static final double MEDIAN_STEP = 1.02;
 
     private static final double EARLY_HEDGE_FACTOR = 1.5;
+    private static final double LATE_HEDGE_FACTOR = 3;
     private static final double EARLY_HEDGE_MARGIN_MILLIS = 5;
     private static final double EARLY_HEDGES_PER_ROUND = 0.05;
     private static final double MAX_EARLY_HEDGES = 30;
@@ -155,6 +156,9 @@ final class OperatorSelector {
             medianMillis = Math.max(medianMillis, statistics.medianLatencyMillis);
             lateMillis = Math.max(lateMillis, statistics.hedgeDelayMillis);
         }
+        // In an overload every operator is slower than the maximum, and hedging would only add to their work.
+        lateMillis =
+                Math.max(lateMillis, Math.min(LATE_HEDGE_FACTOR * medianMillis, 2.0 * options.maxHedgeDelayMillis()));
         double earlyMillis = Math.clamp(
                 medianMillis * EARLY_HEDGE_FACTOR + EARLY_HEDGE_MARGIN_MILLIS,
                 options.minHedgeDelayMillis(),

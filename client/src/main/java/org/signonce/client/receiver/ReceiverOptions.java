@@ -9,7 +9,7 @@ import org.signonce.runtime.rpc.Endpoint;
  *
  * @param askAllGuarantors whether every operator is asked at once; otherwise the fastest quorum is asked first
  * @param minHedgeDelayMillis the least wait for that quorum before the other operators are asked
- * @param maxHedgeDelayMillis the longest such wait
+ * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
  * @param trustedGateways gateways of the same acquirer, whose time bound is used while the ledger is unreachable
  */
 public record ReceiverOptions(

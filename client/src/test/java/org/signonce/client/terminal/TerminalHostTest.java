@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -39,7 +40,7 @@ class TerminalHostTest {
     private final ProvenLock lock = network.createLock(owner, 1_000_000_000);
     private final GatewayCredential credential =
             new GatewayCredential(network.createKey().getPublicKey(), 7, Hash.ZERO);
-    private final NetworkDirectory directory = new NetworkDirectory(
+    private NetworkDirectory directory = new NetworkDirectory(
             network.parameters,
             List.of(),
             List.of(),
@@ -186,6 +187,37 @@ class TerminalHostTest {
 
         assertThat(results).containsExactly(TapResult.ACCEPTED);
         assertThat(gateways.submissions.getLast().gateway()).isEqualTo(preferred);
+    }
+
+    @Test
+    void usesAnotherGroupWhenAWholeGroupIsSilent() {
+        List<Endpoint> otherGroup = Stream.of(3, 4, 5)
+                .map(index -> Endpoint.parse("acquirer@gateway-" + index + ":1"))
+                .toList();
+        otherGroup.forEach(endpoint ->
+                gateways.serve(endpoint, simulation.addMachine(endpoint).boot()));
+        directory = new NetworkDirectory(
+                network.parameters,
+                List.of(),
+                List.of(),
+                directory.committees(),
+                directory.ledgerPartitions(),
+                Stream.of(ScriptedGateways.ENDPOINTS, otherGroup)
+                        .map(NetworkDirectory.GatewayGroup::new)
+                        .toList(),
+                List.of());
+        restartAfterPowerLoss();
+        tapOnce();
+        boolean isOtherPreferred =
+                otherGroup.contains(gateways.submissions.getFirst().gateway());
+        (isOtherPreferred ? otherGroup : ScriptedGateways.ENDPOINTS)
+                .forEach(endpoint -> simulation.getMachines().get(endpoint).pause());
+
+        assertThat(tapOnce().isAccepted()).isTrue();
+        assertThat(tapOnce().isAccepted()).isTrue();
+        long startNanos = simulation.getNowNanos();
+        assertThat(tapOnce().isAccepted()).isTrue();
+        assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(100));
     }
 
     @Test

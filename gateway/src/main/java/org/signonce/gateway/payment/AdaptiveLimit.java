@@ -24,7 +24,7 @@ final class AdaptiveLimit {
     /** A payment is slow or late if its latency exceeds this share of the deadline. */
     private static final double SLOW_SHARE = 0.5;
 
-    private static final double LATE_SHARE = 0.7;
+    private static final double LATE_SHARE = 0.65;
 
     /** While it refuses, the limit shrinks after each window with a larger ratio of late payments, and else grows. */
     private static final double MAX_LATE_RATIO = 0.1;
@@ -133,12 +133,8 @@ final class AdaptiveLimit {
             meanDeadlineMillis = window.deadlineSumMillis / window.sampleCount;
         }
         wasWindowSlow = 2 * window.slowCount > window.sampleCount;
-        if (nowMillis < refusingUntilMillis) {
-            boolean isLate = window.lateCount > MAX_LATE_RATIO * window.sampleCount;
-            scale = Math.clamp(scale * (isLate ? SCALE_DECREASE : SCALE_INCREASE), MIN_SCALE, 1);
-        } else {
-            scale = 1;
-        }
+        boolean isLate = nowMillis < refusingUntilMillis && window.lateCount > MAX_LATE_RATIO * window.sampleCount;
+        scale = Math.clamp(scale * (isLate ? SCALE_DECREASE : SCALE_INCREASE), MIN_SCALE, 1);
         window = new Window(nowMillis);
     }
 }
