@@ -123,8 +123,8 @@ public final class TerminalHost {
         undecidedTapCount--;
         if (attempt.dispatch != null) {
             attempt.dispatch.cancel();
+            environment.execute(() -> failTap(tap, attempt, TapResult.ABORTED));
         }
-        environment.execute(() -> failTap(tap, attempt, TapResult.ABORTED));
         return true;
     }
 
@@ -168,6 +168,8 @@ public final class TerminalHost {
 
     private void sendPayment(Tap tap, Tap.Attempt attempt) {
         if (tap.attempt == null) {
+            // The result promises a reversal, so it had to wait until the intent would survive a crash.
+            failTap(tap, attempt, TapResult.ABORTED);
             return;
         }
         long amount = tap.getInvoice().amount();

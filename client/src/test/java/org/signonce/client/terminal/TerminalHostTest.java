@@ -124,6 +124,22 @@ class TerminalHostTest {
     }
 
     @Test
+    void tapThatIsAbortedBeforeItsIntentIsDurableIsReversedAfterAPowerLoss() {
+        Tap tap = host.beginTap(credential, FARE);
+        Payment payment = pay(tap.getInvoice());
+        TapResult result = simulation.await(callback -> {
+            host.submit(tap, payment, TIMEOUT, callback);
+            host.abort(tap);
+        });
+        assertThat(result.reversing()).isTrue();
+
+        restartAfterPowerLoss();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(gateways.listReversedIds()).containsExactly(payment.id());
+    }
+
+    @Test
     void abortedTapIsReversedAlthoughTheGatewayAccepts() {
         Tap tap = host.beginTap(credential, FARE);
         List<TapResult> results = new ArrayList<>();
