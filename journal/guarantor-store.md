@@ -106,7 +106,7 @@ slots are in fixed pages.
 | `StoreBenchmark 500000 16`: resident memory; live heap for a lock | 4,085 MiB; 1,120 B | 1,192 MiB; 1,125 B |
 | 30,000/s on 1.5 million locks in one shard, with 8 node faults and 4 shard changes: p99; share within 300 ms | 494 ms; 96.7% | 77 ms; 99.5% |
 
-The last row's second run also had three other commits, none of them in the guarantor's store. Pauses of 270 to 590 ms remained in it
+The last row's second run also had other changes, none of them in the guarantor's store. Pauses of 270 to 590 ms remained in it
 wherever a heap had to grow beyond its initial size, so a node's initial heap must cover its table.
 
 | Not built | Why |

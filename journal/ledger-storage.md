@@ -67,7 +67,7 @@ per transfer.
 
 At 54,000 transfers/s the ledger cost 41 µs and 733 B a transfer: 19 µs of signatures, 4 of settlement, 3 of compiler, and about 9 of
 calls, wake-ups and fsyncs. At 30,000/s it cost 54 µs and 870 B. After the changes below and a cheaper
-[batch verifier](batch-verification.md), a run at 30,000/s cost 23 µs and 580 B, funding excluded.
+[batch verifier](batch-verification.md), a run at 30,000/s cost 23 µs and 580 B (unskewed wallets, with guarantor faults).
 
 | Change | Own gain, in `LedgerBenchmark` |
 |---|---|
