@@ -118,3 +118,16 @@ wherever a heap had to grow beyond its initial size, so a node's initial heap mu
 
 A record is still 64 bytes in the log. The 120 bytes that reached the disk for each were the rounding of small commits to 4 kB
 blocks, and fell to 85 with larger batches. Checkpoints did not start in any whole-system run, so their effect on latency there is unmeasured.
+
+Before (ebfab54) and after (6787270), side by side with pre-touched heaps and huge pages, one run each. Most of the difference from the
+first round's figures is the idle machine and those two options.
+
+| | Before | After |
+|---|---|---|
+| `ShardBenchmark DIRECTORY 1000000 1 20000 128`: votes per core-second, three intervals (with the new verifier) | 21,700 to 24,900 | 25,700 to 30,800 |
+| Restart, 1 million locks; 40 million (`StoreBenchmark`, on tmpfs) | 2.5 s; 33.6 s | 1.7 s; 26.0 s |
+| Heap for a lock with one record | 122 B | 145 B |
+| Copy at a failover; at a repair | 0.68 s; 0.75 s | 0.77 s; 0.77 s |
+| Move, split and merge, limited to 16 MiB/s; their longest pause | 8.7, 4.3 and 4.4 s; 14 ms | 9.6, 4.7 and 5.0 s; 11 ms |
+
+A copied lock is about 10% larger now, because it carries its totals, and so the throttled copies take that much longer.

@@ -85,3 +85,17 @@ spend IDs in the lock histories stay whole and inline. A truncated one would let
 
 Writes to fresh pages of the page cache are at times very expensive on this VM, which returns free memory to its host: in two runs a
 snapshot raised the disk thread from 1 to 32 µs a transfer. `O_DIRECT` and `POSIX_FADV_DONTNEED` made no difference in a short test, which did not reach that state.
+
+`LedgerBenchmark DIRECTORY 10000000 60000 20 10` before (ebfab54) and after (6787270), side by side with pre-touched heaps and huge pages, one run
+each. Most of the difference from the first round's table is the idle machine.
+
+| | Before | After |
+|---|---|---|
+| CPU per transfer, and the part on the primary's loop | 23.7 µs; 4.6 | 15.5 µs; 2.7 |
+| Receipt p50 and p99 | 16 and 25 ms | 48 and 68 ms |
+| Funding, with one batch interval of 5 s | 35.6 s | 36.9 s |
+| Restart | 9.3 s | 6.6 s |
+| Rebuilding an empty primary | 38.2 s | 34.5 s |
+
+Prefetching the index slots of a page of new locks gained nothing. It is in d746b27 and was removed again. Funding is bound by one thread that
+hashes five times for each lock, and it scales with the number of partitions.

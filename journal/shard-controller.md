@@ -51,7 +51,7 @@ that began only on the new leader (1.5 s), up to three ticks of 250 ms, and the 
 |---|---|
 | Followers poll the leader, so the timeout runs during the election | About 1.3 s for a paused leader, by the timeouts; `ControllerTest` fails without it |
 | A failover starts when a node is marked down, not at the next tick | Up to 250 ms, by the interval |
-| Pages of 1 MiB from a sealed shard, and a cheaper table | The copy of a million locks under load: 3.0 to 5.1 s before, on a busier machine; 0.9 to 1.7 s after |
+| Pages of 1 MiB from a sealed shard, and a cheaper table | The copy of a million locks under load: 3.0 to 5.1 s before, on a busier machine; 0.9 to 1.7 s after. Side by side on idle event loops there was no gain (0.68 and 0.77 s), so the change's own gain is unproven |
 
 Polling all nodes from every node would need no leader ID, but its calls grow with the square of the node count.
 

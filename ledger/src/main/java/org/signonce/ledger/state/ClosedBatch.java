@@ -87,17 +87,14 @@ public final class ClosedBatch {
                 totals.netSent() - value);
     }
 
-    /** Returns the number of new locks so far, which is the leaf index of the next one. */
-    int getLockCount() {
-        return lockCount;
-    }
-
-    void addLeaf(LockLeaf leaf) {
+    /** Adds a new lock to the Merkle tree and returns its leaf index. */
+    int addLeaf(LockLeaf leaf) {
         pendingLeaves.add(leaf);
         if (pendingLeaves.size() == LockIdPage.MAX_LOCK_IDS) {
             flushLeaves();
         }
         lockCount = Math.incrementExact(lockCount);
+        return lockCount - 1;
     }
 
     void finish() {

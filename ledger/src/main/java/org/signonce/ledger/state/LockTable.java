@@ -81,18 +81,7 @@ final class LockTable {
         return unspentTotal;
     }
 
-    /** Adds new locks, whose leaves are consecutive from {@code firstLeafIndex} on. */
-    void addAll(List<Hash> lockIds, List<Lock> locks, long createdHeight, int firstLeafIndex) {
-        // The first lookup loads the slots into which the IDs are inserted.
-        rowsById.findCandidates(lockIds.stream().mapToLong(Hash::word0).toArray());
-        definitions.prefetchRows(firstRowsByOwner.findCandidates(
-                locks.stream().mapToLong(lock -> lock.owner().point().word0()).toArray()));
-        for (int index = 0; index < locks.size(); index++) {
-            add(lockIds.get(index), locks.get(index), createdHeight, firstLeafIndex + index);
-        }
-    }
-
-    private void add(Hash lockId, Lock lock, long createdHeight, int leafIndex) {
+    void add(Hash lockId, Lock lock, long createdHeight, int leafIndex) {
         int row = firstFreeRow;
         if (row == RowIndex.NO_ROW) {
             row = rowCount++;

@@ -1,7 +1,6 @@
 package org.signonce.ledger.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
@@ -175,30 +174,25 @@ public final class PartitionState {
         ClosedBatch batch = getClosedBatch();
         batch.recordPage(page, logPosition);
         ByteReader reader = new ByteReader(parameters.networkId(), page.entries());
-        List<Lock> newLocks = new ArrayList<>();
         while (reader.getRemaining() > 0) {
             // The length prefix serves readers of the export; credits are self-delimiting.
             reader.readVarint();
             Credit credit = Credit.readFrom(reader);
             batch.addToTotals(credit);
             data.batch().recordReceived(credit);
-            applyCredit(credit, newLocks);
-        }
-        List<Hash> lockIds = newLocks.stream()
-                .map(lock -> lock.computeId(parameters.networkId()))
-                .toList();
-        data.locks().addAll(lockIds, newLocks, getClosedHeight(), batch.getLockCount());
-        for (int index = 0; index < lockIds.size(); index++) {
-            batch.addLeaf(new LockLeaf(lockIds.get(index), newLocks.get(index).fundingId()));
+            applyCredit(credit, batch);
         }
     }
 
-    /** Leaves a new lock in {@code newLocks}, because a page of them is added faster together. */
-    private void applyCredit(Credit credit, List<Lock> newLocks) {
+    private void applyCredit(Credit credit, ClosedBatch batch) {
         switch (credit) {
             case Credit.ToAccount(PublicKey account, long amount) ->
                 data.accounts().credit(account, amount);
-            case Credit.NewLock(Lock lock) -> newLocks.add(lock);
+            case Credit.NewLock(Lock lock) -> {
+                Hash lockId = lock.computeId(parameters.networkId());
+                data.locks()
+                        .add(lockId, lock, getClosedHeight(), batch.addLeaf(new LockLeaf(lockId, lock.fundingId())));
+            }
             case Credit.ToBond(PublicKey operator, long amount) -> data.bonds().add(operator, amount);
             case Credit.RefundRequest request -> data.accounts().addDebt(request);
             case Credit.Claim claim -> data.bonds().addClaim(claim, parameters.getBatchTimeMillis(getClosedHeight()));
