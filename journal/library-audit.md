@@ -28,6 +28,8 @@ library and read the library for the answer. Each defect got a failing test befo
 | 8 | The admin server had 4 threads and no request timeout | 4 incomplete requests silenced `/livez` and `/readyz` | `AdminServerTest` |
 | 9 | Corretto has no Ed25519 key factory if the application loaded it first | The SDK could not sign or verify | `PlatformVariantsTest` |
 | 10 | JSON coercions | Null or a missing number read as 0; see below | `JsonTest` |
+| 11 | The vector warm-up ran on processors without FMA | Minutes of wasted CPU | None: measured |
+| 12 | The ledger mirror's checkpoint had no version | A later format could have been misread | None |
 
 Defect 1 is the serious one. A follower whose fsync stalls for longer than an election timeout still has the old leader's
 append in progress when the new leader's arrives. Both start at the same index, and `ServerImplUtils.NavigableIndices`
@@ -116,7 +118,7 @@ No defect was found here.
 | The fallback to SunEC works | It had no test | Holds; `PlatformVariantsTest` runs the vectors without the native library |
 | Batch weights are unpredictable | 128 bits each from a `SecureRandom`, drawn after the signatures are fixed | Holds |
 | Vector results do not depend on the hardware | The vectors pass at 2, 4 and 8 lanes, and valid signatures at 1. Without FMA, `Math.fma` computes exactly through `BigDecimal`, and the field tests pass | Holds |
-| The warm-up is cheap where vectors are slow | Without FMA one round takes 2.6 s, against 3 ms, and there are 53 rounds | Wrong: about 140 s of CPU for each process on such a machine |
+| The warm-up is cheap where vectors are slow | Without FMA one round takes 2.6 s, against 3 ms, and there are 53 rounds | Defect 11: about 140 s of CPU for each process on such a machine. The warm-up now stops at once there |
 
 ## JSON
 
@@ -133,3 +135,35 @@ No defect was found here.
 All are errors now, and name the key. `FAIL_ON_NULL_FOR_PRIMITIVES` alone was no fix: it also refuses a missing key, and
 workloads omit numbers on purpose. Of 24 rewritten forms of a topology file, 14 read the same and 10 are refused with the
 cause; none is misread.
+
+## The changes for speed, up to aa0b4e1
+
+The batch verifier was rewritten during the audit, so it and the changes to `runtime` were read again at the end. No defect
+was found in them.
+
+| Assumption | Check | Verdict |
+|---|---|---|
+| A signature hint cannot change a result | `PointDecoder` puts it into the curve equation and takes the sign from the encoding; a failure falls back to single verification | Holds |
+| Scalars fit their digits | A reduced product stays below 2^252, and the top digit of a signed 128-bit weight reaches at most half the base | Holds, and `Scalars.writeDigits` throws otherwise |
+| Affine additions keep the field's exactness bound | The factors' magnitudes multiply to at most 9, against a limit of 16 | Holds |
+| Reusing the weights when a failed batch is halved is sound | They stay secret until the call returns, and each subset is checked as its own equation | Holds |
+| The bucket method works at other vector widths | `SignatureRuleTest` at 2, 4 and 8 lanes | Passes |
+| `DRBG` and `BufferedRandom` are cryptographic sources | Both are `SecureRandom`; `nextBytes` bypasses the buffer, so no key stays in it | Holds |
+
+Taking the Vector API module away from the simulator's tests had broken `DecoderPropertyTest`, which lists the fields of every
+class. The wire format test hit the same error, and the catalog now skips the one class that needs the module.
+
+## Formats
+
+Every log record, snapshot payload and frame had a version except for defect 12. Three things have none of their own: the
+ledger's history file, which its snapshot's version covers; key files, which are 32 bytes in hex; and `network.json` and
+`node.json`, whose readers refuse unknown keys. RPC bodies are covered by the frame's version.
+
+The stored data was written by the code of aa0b4e1. It comes from the simulator, which runs the production storage classes:
+directories of a real cluster hold ports and a wall-clock genesis time, so their ledger would have to catch up further on
+every day that the test is run. Ratis has its own archive, written on real files. Raising the guarantor's log version fails the
+stored-data test, and swapping two fields in both directions of a codec fails the wire test.
+
+Not pinned: the bodies of the Raft, controller and `ledger.read_mirror` methods (9 of 52 have only their ID, name and access
+rule), a vote request with a signature hint, a gateway's completion log with entries, the mirror's checkpoint,
+`identity.json` and the HTTP API, which has its OpenAPI test.

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
@@ -25,18 +27,45 @@ import org.signonce.protocol.rpc.Method;
  * {@link Method} constant, each {@link Codec} constant, and each static method that takes only a {@link ByteReader}.
  */
 final class DecoderCatalog {
+    /** It has no decoder, and its fields cannot be listed without the Vector API, which the simulator's JVM lacks. */
+    private static final String VECTOR_API_CLASS_FILE = "org/signonce/protocol/crypto/VectorField.class";
+
     private DecoderCatalog() {}
 
     static List<Decoder<?>> findDecoders() {
         List<Decoder<?>> decoders = new ArrayList<>();
-        for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-            Path path = Path.of(entry);
-            if (path.endsWith("classes") || entry.matches(".*signonce-[a-z-]+-[0-9.]+\\.jar")) {
-                listClassNames(path).forEach(className -> addDecoders(className, decoders));
+        for (Class<?> type : listClasses()) {
+            String prefix = type.getName().substring("org.signonce.".length()) + ".";
+            findConstants(type).forEach((name, constant) -> addConstant(prefix + name, constant, decoders));
+            for (java.lang.reflect.Method method : type.getDeclaredMethods()) {
+                if (Modifier.isStatic(method.getModifiers())
+                        && !method.isSynthetic()
+                        && Arrays.equals(method.getParameterTypes(), new Class<?>[] {ByteReader.class})) {
+                    decoders.add(wrapMethod(prefix + method.getName(), method));
+                }
             }
         }
         decoders.sort(Comparator.comparing(Decoder::name));
         return decoders;
+    }
+
+    static List<Method<?, ?>> findMethods() {
+        return listClasses().stream()
+                .flatMap(type -> findConstants(type).values().stream())
+                .filter(Method.class::isInstance)
+                .<Method<?, ?>>map(constant -> (Method<?, ?>) constant)
+                .toList();
+    }
+
+    private static List<Class<?>> listClasses() {
+        List<Class<?>> classes = new ArrayList<>();
+        for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+            Path path = Path.of(entry);
+            if (path.endsWith("classes") || entry.matches(".*signonce-[a-z-]+-[0-9.]+\\.jar")) {
+                listClassNames(path).forEach(className -> classes.add(loadClass(className)));
+            }
+        }
+        return classes;
     }
 
     private static List<String> listClassNames(Path path) {
@@ -57,31 +86,34 @@ final class DecoderCatalog {
         }
         return fileNames.stream()
                 .filter(name -> name.startsWith("org/signonce/") && name.endsWith(".class"))
+                .filter(name -> !name.equals(VECTOR_API_CLASS_FILE))
                 .map(name -> name.replaceFirst("\\.class$", "").replace('/', '.'))
                 .toList();
     }
 
-    private static void addDecoders(String className, List<Decoder<?>> decoders) {
+    private static Class<?> loadClass(String className) {
         try {
-            Class<?> type = Class.forName(className, false, DecoderCatalog.class.getClassLoader());
-            String prefix = className.substring("org.signonce.".length()) + ".";
-            for (Field field : type.getDeclaredFields()) {
-                if (Modifier.isStatic(field.getModifiers())
-                        && (field.getType() == Method.class || field.getType() == Codec.class)) {
-                    field.setAccessible(true);
-                    addConstant(prefix + field.getName(), field.get(null), decoders);
-                }
-            }
-            for (java.lang.reflect.Method method : type.getDeclaredMethods()) {
-                if (Modifier.isStatic(method.getModifiers())
-                        && !method.isSynthetic()
-                        && Arrays.equals(method.getParameterTypes(), new Class<?>[] {ByteReader.class})) {
-                    decoders.add(wrapMethod(prefix + method.getName(), method));
-                }
-            }
-        } catch (ReflectiveOperationException exception) {
-            throw new LinkageError("cannot inspect " + className, exception);
+            return Class.forName(className, false, DecoderCatalog.class.getClassLoader());
+        } catch (ClassNotFoundException exception) {
+            throw new LinkageError("cannot load " + className, exception);
         }
+    }
+
+    /** Returns the {@link Method} and {@link Codec} constants of {@code type} by field name. */
+    private static Map<String, Object> findConstants(Class<?> type) {
+        Map<String, Object> constants = new TreeMap<>();
+        for (Field field : type.getDeclaredFields()) {
+            if (Modifier.isStatic(field.getModifiers())
+                    && (field.getType() == Method.class || field.getType() == Codec.class)) {
+                field.setAccessible(true);
+                try {
+                    constants.put(field.getName(), field.get(null));
+                } catch (IllegalAccessException exception) {
+                    throw new LinkageError("cannot read " + field, exception);
+                }
+            }
+        }
+        return constants;
     }
 
     private static void addConstant(String name, Object constant, List<Decoder<?>> decoders) {

@@ -1,0 +1,177 @@
+package org.signonce.simulator.format;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.signonce.client.terminal.TapResult;
+import org.signonce.client.terminal.TerminalConfig;
+import org.signonce.client.terminal.TerminalHost;
+import org.signonce.client.terminal.TerminalObserver;
+import org.signonce.client.wallet.WalletAgent;
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.guarantor.map.ShardMap;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+import org.signonce.runtime.storage.DiskFile;
+import org.signonce.simulator.network.Host;
+import org.signonce.simulator.network.Scenario;
+import org.signonce.simulator.network.Servers;
+import org.signonce.simulator.network.Testbed;
+
+/** A simulated network with fixed keys, whose data directories can be saved as real files and loaded from them. */
+final class StoredNetwork {
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private static final long SEED = 1;
+    private static final long LOCK_LIFETIME_MILLIS = 3_600_000;
+    private static final Method<Empty, ShardMap> READ_MAP =
+            new Method<>(990, "map.read", Access.SAME_ORGANIZATION, Empty.CODEC, ShardMap.CODEC);
+    private static final Method<ShardMap, Boolean> STORE_MAP = new Method<>(
+            991,
+            "map.compare_and_set",
+            Access.SAME_ORGANIZATION,
+            ShardMap.CODEC,
+            new Codec<>(ByteWriter::writeBoolean, ByteReader::readBoolean));
+
+    record Sale(Payment payment, TapResult result) {}
+
+    final Testbed testbed =
+            new Testbed(SEED, _ -> Scenario.createScripted(1, Scenario.Behaviour.HONEST, LOCK_LIFETIME_MILLIS));
+    final Simulation simulation = testbed.simulation;
+    final Servers servers = new Servers(testbed);
+    final SigningKey ownerKey = SigningKey.generate(new SplittableRandom(2));
+    final SigningKey merchantKey = SigningKey.generate(new SplittableRandom(3));
+    WalletAgent wallet;
+    TerminalHost terminal;
+
+    private final SimulatedMachine walletMachine = simulation.addClientMachine("wallet");
+    private final SimulatedMachine terminalMachine = simulation.addClientMachine("terminal");
+    private final GatewayCredential credential = new TokenAuthority(testbed.acquirerSecrets.tokenSecret())
+            .issueTerminalCredential(merchantKey.getPublicKey(), 1);
+
+    void openClients() {
+        wallet = WalletAgent.open(
+                walletMachine.boot(),
+                testbed.directory,
+                ownerKey,
+                WalletConfig.DEFAULT.withAutomaticMaintenance(false));
+        terminal = TerminalHost.open(
+                terminalMachine.boot(),
+                testbed.directory,
+                TerminalConfig.DEFAULT,
+                (_, _) -> credential,
+                TerminalObserver.NONE);
+    }
+
+    Sale sell(long amount) {
+        var tap = terminal.beginTap(credential, amount);
+        Payment payment = await(wallet.pay(tap.getInvoice()));
+        return new Sale(
+                payment, simulation.await(callback -> terminal.submit(tap, payment, Duration.ofSeconds(2), callback)));
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        simulation.runUntil(future::isDone, TIMEOUT);
+        return future.join();
+    }
+
+    /** Stops the servers of {@code organization}, which stay down. */
+    void stopOrganization(String organization) {
+        for (Host host : testbed.hosts) {
+            if (host.machine.getEndpoint().organization().equals(organization)) {
+                host.beginOutage();
+                host.machine.losePower();
+            }
+        }
+    }
+
+    /** Cuts the power of all machines, and writes one subdirectory for each and one file for each shard map. */
+    void save(Path directory) throws IOException {
+        testbed.hosts.forEach(Host::beginOutage);
+        for (SimulatedMachine machine : listMachines()) {
+            machine.losePower();
+            Path dataDirectory = Files.createDirectories(
+                    directory.resolve(machine.getEndpoint().host()));
+            for (String fileName : machine.getDisk().listFiles()) {
+                try (DiskFile file = machine.getDisk().open(fileName)) {
+                    ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
+                    file.read(0, content);
+                    Files.write(dataDirectory.resolve(fileName), content.array());
+                }
+            }
+        }
+        for (NetworkDirectory.Operator operator : testbed.directory.operators()) {
+            ShardMap map = callRegister(bootAdministrator(operator), operator, READ_MAP, Empty.INSTANCE);
+            Files.write(directory.resolve(operator.organization() + ".map"), map.encode());
+        }
+    }
+
+    /** Replaces every disk and shard map with those of {@link #save}. No server may have started. */
+    void load(Path directory) throws IOException {
+        for (SimulatedMachine machine : listMachines()) {
+            var disk = new SimulatedDisk();
+            try (Stream<Path> paths =
+                    Files.list(directory.resolve(machine.getEndpoint().host()))) {
+                for (Path path : paths.sorted().toList()) {
+                    try (DiskFile file = disk.open(path.getFileName().toString())) {
+                        file.write(0, ByteBuffer.wrap(Files.readAllBytes(path)));
+                        file.sync();
+                    }
+                }
+            }
+            disk.syncDirectory();
+            machine.replaceDisk(disk);
+        }
+        for (NetworkDirectory.Operator operator : testbed.directory.operators()) {
+            ShardMap map = ShardMap.CODEC.decode(
+                    testbed.networkId, Files.readAllBytes(directory.resolve(operator.organization() + ".map")));
+            Environment administrator = bootAdministrator(operator);
+            // The register stores only the successor of its version, which starts at 1.
+            for (long version = 2; version <= map.version(); version++) {
+                callRegister(administrator, operator, STORE_MAP, new ShardMap(version, map.nodes(), map.shards()));
+            }
+        }
+    }
+
+    private List<SimulatedMachine> listMachines() {
+        return Stream.concat(
+                        testbed.hosts.stream().map(host -> host.machine), Stream.of(walletMachine, terminalMachine))
+                .toList();
+    }
+
+    private Environment bootAdministrator(NetworkDirectory.Operator operator) {
+        return simulation
+                .addMachine(new Endpoint(operator.organization(), "administrator", 1))
+                .boot();
+    }
+
+    private <Q, R> R callRegister(
+            Environment caller, NetworkDirectory.Operator operator, Method<Q, R> method, Q request) {
+        var register = new Endpoint(operator.organization(), "shard-map", 7000);
+        return simulation
+                .<CallResult<R>>await(
+                        callback -> caller.getNetwork().call(register, method, request, TIMEOUT, callback))
+                .getOrThrow();
+    }
+}
