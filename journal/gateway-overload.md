@@ -103,7 +103,7 @@ second. One 32-core VM holds the nodes and the load generator. **One run each**;
 | Commit | Before; offered | Accepted within 300 ms | Success in the next 5 s, and after | Wait s | Finding |
 |---|---|---|---|---|---|
 | 6feb777 | 45,000; 135,000/s | 3,200/s | 0.80, 1.0 | | Accepted taps took up to 830 ms, so the terminals' own log writes or loops were late. 17 load threads could issue 8,500 fsyncs a second |
-| 8d1653a | 45,000; 135,000/s | 3/s | 0.01, 0.01 | | Growing heaps: 20 cores were in page faults, on memory that the VM had never touched |
+| 8d1653a, before its rebase | 45,000; 135,000/s | 3/s | 0.01, 0.01 | | Growing heaps: 20 cores were in page faults, on memory that the VM had never touched |
 | b11b5ee | 60,000; 180,000/s | 3,750/s | 0.96, 0.70 | 542 | Gateways admitted payments that they then timed out |
 | b11b5ee, throttle on | 80,000; 240,000/s | 72,400/s | 0.98, 1.0 | 16 | 2,000 to 4,000/s until the throttle began, then 86,000 to 97,000/s |
 | 6b8853a, nodes on 14 CPUs | 40,000; 120,000/s | 57,000/s | 0.98, 1.0 | 10 | |

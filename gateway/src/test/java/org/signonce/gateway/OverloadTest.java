@@ -16,6 +16,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -23,6 +24,8 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Network;
 
 /** Open-loop load in virtual time, against guarantors that can vote for 200 payments per second each. The
  * lower bound of the limit is scaled down with that capacity. */
@@ -210,6 +213,22 @@ class OverloadTest {
 
         assertThat(outcomes).containsExactly(OVERLOADED);
         assertThat(fixture.guarantors.getFirst().requestedCount).isEqualTo(source.attemptedCount);
+    }
+
+    @Test
+    void refusalForOverloadDoesNotMakeTheClientRepeatTheAdmittedPayments() {
+        GatewayFixture small = new GatewayFixture(42, Map.of("min_payments_in_flight", 4, "max_payments_in_flight", 4));
+        small.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(100));
+        List<PaymentRequest> requests = Stream.generate(small.createPayer()::signPayment)
+                .map(small::createRequest)
+                .limit(8)
+                .toList();
+        Network network = small.simulation.addClientMachine("terminal").boot().getNetwork();
+
+        CallResult<List<PaymentOutcome>> result = small.simulation.await(callback -> network.call(
+                small.getGateway(0), GatewayMethods.SUBMIT_PAYMENTS, requests, GatewayFixture.LONG_TIMEOUT, callback));
+
+        assertThat(result.getOrThrow()).containsOnly(PaymentOutcome.ACCEPTED, OVERLOADED);
     }
 
     private List<PaymentOutcome> submitAll(List<PaymentRequest> requests) {
