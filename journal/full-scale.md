@@ -1,7 +1,7 @@
 # Real machines, up to full scale
 
 All machines were cloud VMs with AMD EPYC processors and 4 GiB per core. Their traffic passes through user-space tunnels
-that run on the same cores, and `verify_us` was 40 to 58. docs/full-scale.md has the final figures.
+that run on the same cores, and `verify_us` was 36 to 58. docs/full-scale.md has the final figures.
 
 ## One-core machines: a message costs more than a signature
 
@@ -43,21 +43,70 @@ suffice with the first three was not measured.
 The median fell to 87 ms and the success ratio rose to 0.99992. The same machines then carried 240,000/s with the same
 latency and 24% less CPU per transfer, because batches are formed by time and so doubled in size.
 
-## What remains
+That run (6ff9d82; 336 machines, 740 cores) carried 120,300/s for 600 s with a success ratio of 0.99992 and a p99 of 151 ms, and
+240,600/s for 80 s. Its machine faults began 115 s late. After a site was cut off for 32 s, 148,065 of 406,450 failed taps came back
+later than two batches and 16,663 not at all. The admission and hedge defaults and the return of failed taps have since been
+changed, and no run below overrides a gateway or terminal setting.
 
-- **Completing reversed taps after an outage is too slow.** After the 32 s loss of a site, 36% of the failed taps came
-  back later than two batches and 4% not before the run ended. A 3-committee rehearsal showed the same. The cause was
-  not isolated. The candidates are the completion backlog, the drain (which cannot see a remote gateway's queue), and
-  hot wallets whose oldest unvoted gaps the guarantors close.
-- **p99 is 150 ms between sites.** It was the same at half the rate, so it is not queueing. A tap makes three round
-  trips of up to 30 ms (terminal, guarantors, outbox peer), waits for two batch timers and four fsyncs in sequence, and
-  for the hedge delay when a guarantor is late.
-- **A site's loss stops every committee that has two operators there and one more faulty.** Five operators in three
-  sites leave no slack; five sites would.
-- The machine faults of the full run began 115 s into the measured interval, because the fault plan was started late.
+## From a p99 of 150 ms to below 100 ms
 
-## A lead on the slow return of failed taps
+One committee at 20,000/s, with two-core guarantors and one gateway and one load generator in each site. The round trips are A to B
+10 ms, B to C 20 ms and A to C 30 ms. One run each; each row includes those above it.
 
-`CompletionWindow` grows only while a round trip takes under 100 ms, a constant. Across the three sites the median payment took
-87 ms and one operator answered 400 ms late, so the window probably stayed at its minimum of 32 kB. That would be a third
-default that assumes a local network. This comes from reading the code and has not been tested.
+| Change | p50 / p99 ms | Guarantors' CPU, µs |
+|---|---|---|
+| ebfab54, with each load generator in its gateway's site | 78 / 145 | 294 |
+| ZGC and a pre-touched heap (e3c6ea2) | 66 / 135; 65 / 112 later in the run | 298 |
+| Vector verification in every JVM (3a45027 with the fix) | 67 / 119 | 262 |
+| Batches, the outbox peer and hedges follow the measured round trip; cheaper verification (c1da436) | 52 / 81 | 185 |
+
+The mean latency in ms at 20,000/s, by the gateway's site:
+
+| Part | ebfab54: A, B, C | c1da436: A, B, C |
+|---|---|---|
+| Batch delay, validation and quorum | 43, 48, 53 | 25, 25, 34 |
+| of which the round trip to the third-nearest operator | 10, 10, 20 | 10, 10, 20 |
+| of which the guarantor's commit on three nodes, with a 2 ms fsync | 9 | 5 |
+| The outbox's second copy | 18, 16, 29 | 13, 12, 23 |
+
+The terminal adds 7 to 12 ms: its two log writes, its 2 ms flush interval and the hop to the gateway. A round trip through the
+tunnels inside one site takes about 2 ms.
+
+- **Collector pauses.** G1 stopped a guarantor for 30 to 110 ms every 4 s. With a pre-touched heap, huge pages and a 32 MB young
+  generation the median pause was 6 ms. But in that configuration a gateway whose ledger lagged paused for up to 1.8 s, so ZGC was
+  chosen; its threads take about 4% of the CPU. ZGC later gave back the memory that it had touched, which `-XX:-ZUncommit` stops.
+- **Half of the JVMs never used vector verification.** On identical processors, the validation threads took either 18 to 29 µs or 53
+  to 64 µs per signature. The first guess was slow machines. A flight recording showed that the slow JVMs still ran the warm-up
+  thread: its delay grew from the first round, so the code was never compiled. With a short delay, all 16 JVMs that were
+  checked switched within 2.7 s.
+- **The batcher took distance for congestion.** It waited 25 ms whenever three batches were unfinished, which across sites was
+  always.
+- **The outbox asked its peers in a fixed order,** and hedged after 25 ms, which is less than the longest round trip.
+- **The operator selector kept a distant operator** for minutes after a pause of a near one, and its hedge delay learned the pauses.
+
+## Machine sizes
+
+| Role | Tried | Result |
+|---|---|---|
+| Guarantor | One core, b11b5ee | Success 1.0 at 20,000/s, at most 50% busy, p99 114 ms. Not used: a million locks took up to 1.5 GB of its 2.4 GB heap, and a full-scale node holds more than twice as many |
+| Gateway | Two cores | 43 to 56% busy at 20,000/s, which leaves too little for a failed peer's share. Three were used |
+| Ledger primary | One core, ebfab54 | 85 to 100% busy at 20,000/s, and one fell behind. Two were used; a mirror has one |
+| Watchtower | One core for 30,000/s | 45% busy. The 24 became 12 |
+
+## Rehearsals with three committees
+
+Each committee had a faulty operator, and the machine faults were about four times as dense per machine as at full scale.
+
+| Commit, gateways | 30,000/s | 60,000/s | A site cut off for 32 s |
+|---|---|---|---|
+| b11b5ee, each group over three sites | 0.99933, p99 130 ms | 0.99957, p99 136 ms | Site B: two committees stopped. All 80,629 failed taps returned within two batches |
+| c3ee000, each group in one site | p99 52 to 101 ms | p99 52 to 216 ms, mostly below 100 | Site C: the committee whose gateways were there failed for 11 s |
+
+The second row gives the range over the load generators' 10 s intervals. Its cluster was released before the drain had ended, so
+**its history was not checked**.
+
+- The first row's late taps came mostly from a restarted gateway, which gets its whole share before its code is compiled.
+- **A terminal did not leave a silent gateway group.** All three attempts of a payment went to members of the group, and a gateway
+  was suspended only when another answered or its connection timed out. Since 0f4ba9b the third attempt goes to the next group.
+- With three load generators per committee, funding took 159 s, because each discards two thirds of the keys that it generates.
+  Three of the nine began with almost no warm-up.
