@@ -23,7 +23,8 @@ Three limits follow.
 - **Batch size.** The calls and syncs of one batch cost 2.8 ms of CPU: 22 us per transfer at 128, but 175 us at 16. Cutting a
   gateway's batch across four shards per operator therefore costs as much as all the signatures.
 
-So 120,000/s on this machine needs about 85% of both its CPU and its disk roofline.
+So 120,000/s on this machine needs about 85% of both its CPU and its disk roofline. The disk figure later proved too low; see
+[the second round](peak-on-one-machine.md).
 
 ## The first profile
 
