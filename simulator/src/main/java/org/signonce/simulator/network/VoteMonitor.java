@@ -36,6 +36,10 @@ final class VoteMonitor {
     private final Testbed testbed;
     private final Map<LockKey, List<SignedRange>> signedRanges = new HashMap<>();
     private final Map<Hash, Set<PublicKey>> votersBySpend = new HashMap<>();
+    private final Map<Hash, Spend> requestedSpends = new HashMap<>();
+    /** By spend, the operators that refused it and named a spend that really conflicts with it. */
+    private final Map<Hash, Set<PublicKey>> refusersBySpend = new HashMap<>();
+
     private boolean hasEvidence;
 
     VoteMonitor(Testbed testbed) {
@@ -49,10 +53,12 @@ final class VoteMonitor {
         return votersBySpend.getOrDefault(spend.id(), Set.of()).size();
     }
 
-    /** Returns how many honest members of the spend's committee have not voted for a conflicting spend. */
+    /** Returns how many honest members of the spend's committee hold no conflicting spend, with or without a vote. */
     long countHonestOperatorsWithoutConflict(Spend spend) {
         return testbed.directory.committees().get(spend.committeeId()).operators().stream()
                 .filter(operator -> !testbed.isDishonest(operator))
+                .filter(operator ->
+                        !refusersBySpend.getOrDefault(spend.id(), Set.of()).contains(operator))
                 .filter(operator -> spend.inputs().stream()
                         .noneMatch(input ->
                                 signedRanges.getOrDefault(new LockKey(operator, input.lockId()), List.of()).stream()
@@ -73,7 +79,15 @@ final class VoteMonitor {
     }
 
     private void observeMessage(Message message) {
-        if (message.isRequest() || !message.hasMethod(GuarantorMethods.VOTE)) {
+        if (!message.hasMethod(GuarantorMethods.VOTE)) {
+            return;
+        }
+        if (message.isRequest()) {
+            if (message.source().organization().equals(Testbed.ACQUIRER)) {
+                message.decodeRequest(GuarantorMethods.VOTE)
+                        .payments()
+                        .forEach(payment -> requestedSpends.put(payment.id(), payment.spend()));
+            }
             return;
         }
         PublicKey operator = testbed.directory
@@ -85,6 +99,11 @@ final class VoteMonitor {
                     message.decodeRequest(GuarantorMethods.VOTE).payments();
             Set<Integer> refusedIndexes = new HashSet<>(
                     response.refusals().stream().map(VoteRefusal::index).toList());
+            if (!testbed.isDishonest(operator)) {
+                response.refusals()
+                        .forEach(refusal -> recordRefusal(
+                                operator, payments.get(refusal.index()).spend(), refusal));
+            }
             boolean isForGateway = message.destination().organization().equals(Testbed.ACQUIRER);
             for (int index = 0; index < payments.size(); index++) {
                 if (!refusedIndexes.contains(index)) {
@@ -100,6 +119,14 @@ final class VoteMonitor {
         } catch (DecodeException exception) {
             testbed.require(testbed.isDishonest(operator), () -> "an honest operator sent " + exception);
             return Optional.empty();
+        }
+    }
+
+    /** A refusal that names no spend, as one for a coalesced record does, proves no conflict. */
+    private void recordRefusal(PublicKey operator, Spend spend, VoteRefusal refusal) {
+        Spend named = requestedSpends.get(refusal.conflictingSpendId());
+        if (named != null && named.conflictsWith(spend)) {
+            refusersBySpend.computeIfAbsent(spend.id(), _ -> new HashSet<>()).add(operator);
         }
     }
 
