@@ -17,7 +17,7 @@ Each was reproduced alone in virtual time, by a test that fails on ebfab54 and p
 | One outbox entry was one round, and the window grew only below a fixed 100 ms | `ReversalTest`, 2,000 entries and a quorum 400 ms away | 148 in 10 s | All |
 | Contested spends backed off up to 256 s and were given up after 9 min | `ReversalTest`, two lying operators and one down for 10 min | 0 of 50 | All, within two batches |
 
-Three more came from reading the code, and have tests that were not run on the old code:
+Three more came from reading the code. The first two have tests, which were not run on the old code:
 
 - The wallet spent an unsettled range to itself after two batches, even if the ledger held its reversal. After a long outage,
   that spend raced the completion for the votes.
@@ -90,6 +90,31 @@ path of each merchant's first payment after a restart, so the lookup runs in the
 so only a ledger query per payment could exclude it. Telling the group's peers would not cover other groups or restarts. The
 ledger's decision stands, so the shopper pays nothing. The loser is the merchant whose own credential resubmitted a spend that it
 had reversed, which the SDKs never do.
+
+## Runs
+
+Single runs on one 32-core machine, beside idle-priority builds. None had a violation.
+
+| Workload | Failed honest taps | With a deadline in the run | Result |
+|---|---|---|---|
+| `races` | 1,420 | 1,420 | At most 2 batches from reversal to money |
+| `chaos`, 41 faults | 4,174 | 4,174 | The same |
+| `fallback` | 1,029 | 1,029 | The same |
+| `outage` | 127,916 | 127,916 | 6 needed the backlog allowance. Payments were back at 95% five seconds after the partition ended, and at 100% after seven |
+| A quorum that needs a 400 ms operator, after a 20 s outage at 1,200/s | 29,063 | 29,056 | Drained within 10 s |
+
+## What the simulator found
+
+The network simulation now requires every honest failed tap back within 15 s after the faults, and within two batches without faults.
+
+- **Seed 685, of 3,000: a defect.** A tap was aborted before its intent was durable. The terminal reported that it was reversing
+  the spend, crashed and forgot it. The abort is now reported only after the log write.
+- **Seed 3796, of 4,000 after that fix: a defect of the monitor.** A wallet with a rolled-back disk signed coins twice, and three
+  operators held the first spend without having voted. The monitor now also accepts a refusal that names a spend which really
+  conflicts. Only seeds 3700 to 3899 were run again.
+
+In those 4,000 seeds 289,137 taps were returned. The wallet had spent the coins of 2,752 again, and for 44 neither spend was paid at the
+deadline. These counts include the wallet that loses its disk.
 
 ## What remains
 
