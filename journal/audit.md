@@ -150,3 +150,44 @@ checker knows no honest wallet that signs a range twice. So the test's script ch
 and always adds one tap that no terminal receives.
 
 The HTTP, TypeScript, console, packaging, guide and quick-start tests passed pinned to two shared cores at 209d24f.
+
+## Review of the speed work
+
+Every change to code, tests and workloads from ebfab54 to aa0b4e1 was read: the bucket-method batch verifier and its point
+hints, the lock table's append path and block pool, forgetting guided by the ledger, grouped ledger commands, admission,
+hedging and the completion of failed taps. None weakens a signature check, an `fsync` or a replication rule.
+
+| Finding | Result |
+|---|---|
+| Keeping contested completions for an hour let races during an operator's outage fill the outbox and block honest reversals | Fixed in ee3429b |
+| `OverloadThrottleTest` waited 12 s instead of 2 s before it asserted its bound | Again 2 s, but counted from the throttle's new 3 s onset, and its model queue holds at most 1 s of abandoned work |
+| The deadline of `backlogOfAnOutageDrainsOverSlowLinks` grew from 10.1 s to 12 s | Restored; only the new case with payments has 12 s |
+| `workloads/overload.json` overloads for 10 s instead of 20 s | Left: its rates are twice as high, the terminals' throttle is off and the heaps are fixed |
+| The checker sets a failed tap's deadline only in batches in which at most 1% of taps fail and no backlog drains | Left and documented: a system that keeps failing taps is held only to returning the money by the end of the run |
+| The simulator's monitor excuses a failed tap that an operator refused for a spend it had recorded without voting | Accepted: the owner must really have signed that conflicting spend |
+
+## Recorded runs
+
+All ran on one shared 32-core machine. The checker found no violation in any, and no accepted payment was unsettled.
+
+| Commit | Workload | Attempts | Success | p99 (ms) | Faults + shard changes | Also |
+|---|---|---|---|---|---|---|
+| aa0b4e1 | `mixed`, with HTTP and TypeScript clients | 299,009 | 0.9830 | 354 | 34 + 12 | 76,289 probes, 5,174 races, 1,011 double certificates, evidence within 1,069 ms |
+| aa0b4e1 | `chaos`, seed 4712 | 778,610 | 1.0000 | 40 | 47 + 25 | 290,482 probes |
+| aa0b4e1 | `races`, seed 4712 | 600,442 | 1.0000 | 34 | 0 | 66,064 races, no double certificate |
+| aa0b4e1 | `equivocation`, seed 4712 | 300,350 | 1.0000 | 45 | 1 | 2,400 double certificates, all claims paid, evidence within 421 ms |
+| aa0b4e1 | `fallback`, seed 4712 | 239,337 | 1.0000 | 32 | 20 | 100,480 reclaims |
+| c94756b | `mixed` | 298,818 | 0.9916 | 285 | 34 + 11 | 19 of 12,728 failed taps stranded |
+| b11b5ee | `mixed` faults at 4-of-5 and 30,000/s, seed 4711 | 4,021,388 | 0.2733 | 1,548 | 24 + 10 | 12 of 630,120 failed taps stranded; one shard change failed |
+
+At aa0b4e1, `mixed` had 9,915 HTTP taps, 315 HTTP refunds and 5,607 TypeScript taps across 122 kills. None of its 12,717
+failed taps was stranded. The slowest took five 3 s batches; 2,433 of them, the TypeScript ones, carry no time and so had
+only to be back by the end. In `chaos`, `races` and `fallback` every failed tap was back within two batches.
+
+The last two rows predate the checker's deadline, which would fail them. Their histories were not kept, so the causes of
+those stranded taps are inferred, not shown: early forgetting, taps that a cheater's terminal never sent, and the TypeScript
+wallet's missing recovery. The last run overloaded the machine on purpose, to reach the large-batch paths under faults, and
+was not repeated on the final code.
+
+At aa0b4e1, 2,000 seeds of each simulator passed (from seed 700,000), and the tests detected all 68 mutations. No server or
+client code changed after it. No fault run covers the HTTP evidence stream.
