@@ -110,3 +110,21 @@ The second row gives the range over the load generators' 10 s intervals. Its clu
   was suspended only when another answered or its connection timed out. Since 0f4ba9b the third attempt goes to the next group.
 - With three load generators per committee, funding took 159 s, because each discards two thirds of the keys that it generates.
   Three of the nine began with almost no warm-up.
+
+## The full run
+
+There was one attempt, at aa0b4e1, and docs/full-scale.md has its figures. It reached a p99 of 73 ms at 120,300/s and 88 ms at
+240,600/s. 186 of 72 million and 1,551 of 144 million attempts missed 300 ms.
+
+Gateway groups were placed in one site each. Spread groups had a p99 of 81 to 95 ms with one committee, but 136 ms in the rehearsal
+with faults. **They were not run at full scale, and would probably miss 100 ms there.**
+
+- A ledger primary was calculated to need 7.9 GB at the end, and the volume on which power loss can be simulated has 8 GiB. The
+  primaries therefore ran on the other volume. They reached 7.0 GB after 1,200 s.
+- Each load generator's history took 5.8 GB. The drain, the export and the check took about 7 minutes together.
+- The committee with the convicted operator had a p99 of 124 to 213 ms in most 10 s intervals from second 870 to 1,030, without a
+  late tap. It has only one spare operator. The cause was not isolated.
+- With site B cut off, the terminals of its gateway groups lost about 1 s, against 11 s in the rehearsal.
+- A site's loss still stops every committee that has two operators there and one more faulty. Five operators in three sites leave
+  no slack; five sites would.
+- The comparison of 1 and 12 committees on one-core machines was not repeated on this code.
