@@ -90,7 +90,7 @@ tunnels inside one site takes about 2 ms.
 |---|---|---|
 | Guarantor | One core, b11b5ee | Success 1.0 at 20,000/s, at most 50% busy, p99 114 ms. Not used: a million locks took up to 1.5 GB of its 2.4 GB heap, and a full-scale node holds more than twice as many |
 | Gateway | Two cores | 43 to 56% busy at 20,000/s, which leaves too little for a failed peer's share. Three were used |
-| Ledger primary | One core, ebfab54 | 85 to 100% busy at 20,000/s, and one fell behind. Two were used; a mirror has one |
+| Ledger primary | One core, ebfab54 | 83 to 100% busy at 20,000/s, and one fell behind. Two were used; a mirror has one |
 | Watchtower | One core for 30,000/s | 45% busy. The 24 became 12 |
 
 ## Rehearsals with three committees
@@ -109,7 +109,7 @@ The second row gives the range over the load generators' 10 s intervals. Its clu
 - **A terminal did not leave a silent gateway group.** All three attempts of a payment went to members of the group, and a gateway
   was suspended only when another answered or its connection timed out. Since 0f4ba9b the third attempt goes to the next group.
 - With three load generators per committee, funding took 159 s, because each discards two thirds of the keys that it generates.
-  Three of the nine began with almost no warm-up.
+  Four of the nine began with almost no warm-up.
 
 ## The full run
 
