@@ -15,9 +15,8 @@ fsync at three replicas however few spends it holds. Counted by `scripts/adversa
 | No cheating, 7b2945d | 1,815 | 5,216 |
 | Races, b11b5ee | 4,663 | 8,574 |
 | Races, completions gathered for 200 ms, 7b2945d | 4,023 | 8,478 |
-| Races, further operators asked after the first quorum's answers, 0f4ba9b | 3,384 | 6,280 |
-
-The last run was on a starved host, where slower rounds also mean fewer requests, so its gain is overstated.
+| Races, further operators asked after the first quorum's answers, aa0b4e1 | 3,512 | 8,198 |
+| The other attacks without races, aa0b4e1 | 1,932 | 5,425 |
 
 By calculation about 1,000 requests a second are the cheaters' own, sent straight to the guarantors, and they explain
 about 3,000 of the added fsyncs. No gateway can batch those. On one machine all nodes share a disk that does about
@@ -33,6 +32,11 @@ VM's CPUs waited for the host.
 | 2d82cde | 50.4 (7), no cheating at all | 59.1 (2) | 1.17 |
 | 7b2945d | 38.7 (2), no cheating at all | 56.3 (91) | 1.46 |
 | 0f4ba9b | 70.7 (29), the other attacks kept | 109.6 (225) | 1.55 |
+| aa0b4e1, on another VM with no other work | 30.8, the other attacks kept | 32.1 | 1.04 |
 
-Only the first pair had a quiet host on both sides. The worst seconds are often the first few, also without races: the
+In the last pair the races added 18% to the CPU time (1,209 against 1,027 µs per transfer), and a raced tap was refused
+within 31 ms at p99. The wait was not measured there, and `verify_us` was 55 without races and 47 with them, so the ratio may
+be too low. Of the others, only the first pair had a quiet host on both sides.
+
+The worst seconds are often the first few, also without races: the
 workload's other attacks begin there, on code that has not run before.
