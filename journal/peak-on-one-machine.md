@@ -63,6 +63,10 @@ ones on, the event loops wait for a CPU nearly as long as they run (`schedstat`:
 Overload is also self-sustaining near the limit. A refused tap costs a reversal and a completion, more than an accepted one, and slow rounds are hedged. Two runs that
 shared the machine with 3 to 6 cores of idle-priority work tipped over at 88,000 to 96,000/s and stayed at 70 to 90% success; see [overload](gateway-overload.md).
 
+Even on a quiet machine, one of two runs at 90,000/s and the one at 100,000/s lost a few seconds after a burst. In the profile of a warm-up that did the
+same, the compilers jumped from 1.4 to 3.7 cores at the first saturation, and more guarantors began their vector warm-up. So the likely amplifier is code that
+runs for the first time: refusals, reversals, and the two operators that hedging had left cold. It was not isolated.
+
 The remaining cost is flat: verification 50 us, signing 20, system calls and TLS about 35, SHA-256 14, lock tables 12.
 
 ## Between sites
