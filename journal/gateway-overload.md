@@ -139,4 +139,4 @@ In the last run no node exited with heaps of 1 GiB (2 GiB for the ledger), the l
 
 **What this does not show.** The same machine carries about 100,000/s when it runs nothing but the peak workload. So
 180,000/s is three times the first phase but under twice that capacity, and 69,200/s is 69% of it. The load generator's
-extra work takes part of the difference. Terminals that do not throttle were not measured at 300,000/s.
+extra work takes part of the difference. (Repeated runs later put the capacity at 80,000/s, of which 69,200/s is 87%.) Terminals that do not throttle were not measured at 300,000/s.

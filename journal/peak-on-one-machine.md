@@ -1,4 +1,4 @@
-# From 30,000/s to the peak on one machine
+# The peak on one machine
 
 ## Problem
 
@@ -66,6 +66,9 @@ shared the machine with 3 to 6 cores of idle-priority work tipped over at 88,000
 Even on a quiet machine, one of two runs at 90,000/s and the one at 100,000/s lost a few seconds after a burst. In the profile of a warm-up that did the
 same, the compilers jumped from 1.4 to 3.7 cores at the first saturation, and more guarantors began their vector warm-up. So the likely amplifier is code that
 runs for the first time: refusals, reversals, and the two operators that hedging had left cold. It was not isolated.
+
+**Wrong guess: stepped runs show the capacity.** Two of them passed 100,000/s, for 15 s each and after a gradual rise. Runs that warm up straight to
+90,000/s passed only twice in five, so the published capacity is 80,000/s.
 
 The remaining cost is flat: verification 50 us, signing 20, system calls and TLS about 35, SHA-256 14, lock tables 12.
 
