@@ -15,6 +15,7 @@ import org.signonce.guarantor.reconfiguration.Reconfigurer;
 import org.signonce.guarantor.store.Checkpointer;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.vote.RecordService;
 import org.signonce.guarantor.vote.VoteService;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.crypto.SigningKey;
@@ -68,6 +69,7 @@ public final class GuarantorNode implements Node {
         new MemberService(environment, config, store, replicas).start();
         VoteService votes = new VoteService(environment, config, directory, operatorKey, store, replicas);
         votes.start();
+        new RecordService(environment.getNetwork(), store.getTable(), replicas).start();
         new ExpiryService(environment, config, directory, store, replicas).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);
         checkpointer.start();

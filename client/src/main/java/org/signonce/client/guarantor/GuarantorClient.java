@@ -1,6 +1,7 @@
 package org.signonce.client.guarantor;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,19 +11,27 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
+import org.signonce.protocol.api.guarantor.RecordPage;
+import org.signonce.protocol.api.guarantor.RecordQuery;
+import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** Calls guarantors and caches the routing table of each operator. Use it only on the environment's event loop. */
 public final class GuarantorClient {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
+
+    /** A read-only request to the primary of {@code partitionKey}, whose answer must hold {@code itemCount} items. */
+    private record ShardQuery<T>(EncodedRequest<List<T>> request, long partitionKey, int itemCount) {}
 
     private final Environment environment;
     private final RecentTrees trees;
@@ -66,15 +75,31 @@ public final class GuarantorClient {
      */
     public void requestVotes(
             PublicKey operator, List<Payment> payments, Duration timeout, Consumer<List<VoteOutcome>> callback) {
-        OperatorRouter router = routers.get(operator);
-        if (router == null) {
-            List<VoteOutcome> outcomes = IntStream.range(0, payments.size())
-                    .<VoteOutcome>mapToObj(index -> new VoteOutcome.Refused(index, RefusalCode.UNAVAILABLE, null))
-                    .toList();
-            environment.execute(() -> callback.accept(outcomes));
-        } else {
-            new VoteCall(environment, trees, router, payments, timeout, callback).start();
+        startVoteCall(operator, payments, Map.of(), timeout, callback);
+    }
+
+    /**
+     * Like {@link #requestVotes}, for reversed payments, which {@code operator} also marks so that it refuses every later
+     * {@link #requestVotes} for them. An operator that does not know the method is asked for plain votes.
+     *
+     * @param proofs the ledger's proofs, which must name every payment
+     */
+    public void markReversed(
+            PublicKey operator,
+            List<Payment> payments,
+            Collection<ReversalProof> proofs,
+            Duration timeout,
+            Consumer<List<VoteOutcome>> callback) {
+        Map<Hash, ReversalProof> proofsBySpendId = new HashMap<>();
+        for (ReversalProof proof : proofs) {
+            proof.spendIds().forEach(spendId -> proofsBySpendId.put(spendId, proof));
         }
+        for (Payment payment : payments) {
+            if (!proofsBySpendId.containsKey(payment.id())) {
+                throw new IllegalArgumentException("proofs must name every payment, but omit " + payment.id());
+            }
+        }
+        startVoteCall(operator, payments, proofsBySpendId, timeout, callback);
     }
 
     /**
@@ -83,6 +108,51 @@ public final class GuarantorClient {
      */
     public void getOffsets(
             PublicKey operator, OffsetRequest request, Duration timeout, Consumer<CallResult<List<Long>>> callback) {
+        startQuery(
+                operator,
+                new ShardQuery<>(
+                        EncodedRequest.of(GuarantorMethods.GET_OFFSETS, request),
+                        request.partitionKey(),
+                        request.lockIds().size()),
+                timeout,
+                callback);
+    }
+
+    /**
+     * Returns what {@code operator} claims to have recorded within each range of {@code query}. Retries until {@code
+     * timeout}, but fails at once with {@code UNKNOWN_METHOD} if the operator serves only {@link #getOffsets}.
+     */
+    public void getRecords(
+            PublicKey operator, RecordQuery query, Duration timeout, Consumer<CallResult<List<RecordPage>>> callback) {
+        startQuery(
+                operator,
+                new ShardQuery<>(
+                        EncodedRequest.of(GuarantorMethods.GET_RECORDS, query),
+                        query.partitionKey(),
+                        query.ranges().size()),
+                timeout,
+                callback);
+    }
+
+    private void startVoteCall(
+            PublicKey operator,
+            List<Payment> payments,
+            Map<Hash, ReversalProof> proofsBySpendId,
+            Duration timeout,
+            Consumer<List<VoteOutcome>> callback) {
+        OperatorRouter router = routers.get(operator);
+        if (router == null) {
+            List<VoteOutcome> outcomes = IntStream.range(0, payments.size())
+                    .<VoteOutcome>mapToObj(index -> new VoteOutcome.Refused(index, RefusalCode.UNAVAILABLE, null))
+                    .toList();
+            environment.execute(() -> callback.accept(outcomes));
+        } else {
+            new VoteCall(environment, trees, router, payments, proofsBySpendId, timeout, callback).start();
+        }
+    }
+
+    private <T> void startQuery(
+            PublicKey operator, ShardQuery<T> query, Duration timeout, Consumer<CallResult<List<T>>> callback) {
         OperatorRouter router = routers.get(operator);
         if (router == null) {
             environment.execute(() ->
@@ -90,32 +160,34 @@ public final class GuarantorClient {
             return;
         }
         Backoff backoff = new Backoff(FIRST_RETRY_DELAY, MAX_RETRY_DELAY, environment.getRandom());
-        sendOffsetRequest(router, request, environment.getMonotonicMillis() + timeout.toMillis(), backoff, callback);
+        sendQuery(router, query, environment.getMonotonicMillis() + timeout.toMillis(), backoff, callback);
     }
 
-    private void sendOffsetRequest(
+    private <T> void sendQuery(
             OperatorRouter router,
-            OffsetRequest request,
+            ShardQuery<T> query,
             long deadlineMillis,
             Backoff backoff,
-            Consumer<CallResult<List<Long>>> callback) {
-        Endpoint endpoint = router.getEndpoint(router.findShardIndex(request.partitionKey()));
+            Consumer<CallResult<List<T>>> callback) {
+        Endpoint endpoint = router.getEndpoint(router.findShardIndex(query.partitionKey()));
         Duration timeout = Duration.ofMillis(Math.max(1, deadlineMillis - environment.getMonotonicMillis()));
-        environment.getNetwork().call(endpoint, GuarantorMethods.GET_OFFSETS, request, timeout, result -> {
-            if (result instanceof CallResult.Success<List<Long>>(List<Long> offsets)) {
-                String mismatch = "expected %d offsets, got %d"
-                        .formatted(request.lockIds().size(), offsets.size());
-                boolean complete = offsets.size() == request.lockIds().size();
-                callback.accept(complete ? result : new CallResult.Failure<>(ErrorCode.MALFORMED, mismatch));
-                return;
-            }
-            router.refresh();
-            Duration delay = backoff.nextDelay();
-            if (environment.getMonotonicMillis() + delay.toMillis() < deadlineMillis) {
-                environment.schedule(
-                        delay, () -> sendOffsetRequest(router, request, deadlineMillis, backoff, callback));
-            } else {
-                callback.accept(result);
+        environment.getNetwork().call(endpoint, query.request(), timeout, result -> {
+            switch (result) {
+                case CallResult.Success<List<T>>(List<T> items) -> {
+                    String mismatch = "expected %d items, got %d".formatted(query.itemCount(), items.size());
+                    boolean complete = items.size() == query.itemCount();
+                    callback.accept(complete ? result : new CallResult.Failure<>(ErrorCode.MALFORMED, mismatch));
+                }
+                case CallResult.Failure<List<T>> failure -> {
+                    router.refresh();
+                    Duration delay = backoff.nextDelay();
+                    if (failure.code() != ErrorCode.UNKNOWN_METHOD
+                            && environment.getMonotonicMillis() + delay.toMillis() < deadlineMillis) {
+                        environment.schedule(delay, () -> sendQuery(router, query, deadlineMillis, backoff, callback));
+                    } else {
+                        callback.accept(result);
+                    }
+                }
             }
         });
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -13,6 +14,8 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.MarkRequest;
+import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
@@ -23,7 +26,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 
-/** One call of {@link GuarantorClient#requestVotes}: splits the payments by shard and follows redirects. */
+/** One request for the votes of one operator: splits the payments by shard and follows redirects. */
 final class VoteCall {
     private static final int MAX_ATTEMPTS = 5;
     private static final long FIRST_RETRY_DELAY_MILLIS = 10;
@@ -32,6 +35,10 @@ final class VoteCall {
     private final RecentTrees trees;
     private final OperatorRouter router;
     private final List<Payment> payments;
+
+    /** Empty unless the payments are to be marked as reversed. */
+    private final Map<Hash, ReversalProof> proofsBySpendId;
+
     private final long deadlineMillis;
     private final Consumer<List<VoteOutcome>> callback;
 
@@ -40,6 +47,7 @@ final class VoteCall {
             RecentTrees trees,
             OperatorRouter router,
             List<Payment> payments,
+            Map<Hash, ReversalProof> proofsBySpendId,
             Duration timeout,
             Consumer<List<VoteOutcome>> callback) {
         this.environment = environment;
@@ -47,6 +55,7 @@ final class VoteCall {
         this.router = router;
         this.payments = List.copyOf(payments);
         this.deadlineMillis = environment.getMonotonicMillis() + timeout.toMillis();
+        this.proofsBySpendId = proofsBySpendId;
         this.callback = callback;
     }
 
@@ -75,8 +84,19 @@ final class VoteCall {
                 new VoteRequest(router.getVersion(), router.getKnownLocks().omitKnownProofs(batch));
         environment.offloadIfLarge(
                 batch.size(),
-                () -> EncodedRequest.of(GuarantorMethods.VOTE, request),
+                () -> encodeRequest(request),
                 encoded -> call(endpoint, request, encoded, indexes, attempt));
+    }
+
+    private EncodedRequest<VoteResponse> encodeRequest(VoteRequest request) {
+        if (proofsBySpendId.isEmpty()) {
+            return EncodedRequest.of(GuarantorMethods.VOTE, request);
+        }
+        List<ReversalProof> proofs = request.payments().stream()
+                .map(payment -> Objects.requireNonNull(proofsBySpendId.get(payment.id())))
+                .distinct()
+                .toList();
+        return EncodedRequest.of(GuarantorMethods.MARK_REVERSED, new MarkRequest(request, proofs));
     }
 
     private void call(
@@ -93,6 +113,10 @@ final class VoteCall {
                             indexes.size(),
                             () -> buildRoot(request, response),
                             root -> handleResponse(request, response, root.orElse(null), indexes, attempt));
+                case CallResult.Failure<VoteResponse> failure
+                when failure.code() == ErrorCode.UNKNOWN_METHOD
+                        && encoded.method().equals(GuarantorMethods.MARK_REVERSED) ->
+                    call(endpoint, request, EncodedRequest.of(GuarantorMethods.VOTE, request), indexes, attempt);
                 case CallResult.Failure<VoteResponse> failure -> {
                     router.refresh();
                     boolean overloaded = failure.code() == ErrorCode.OVERLOADED;

@@ -11,6 +11,15 @@ public sealed interface VoteOutcome {
     /** Returns the index of the payment in the list that was passed to {@link GuarantorClient#requestVotes}. */
     int index();
 
+    /** Returns whether this outcome of {@link GuarantorClient#markReversed} counts toward a final reversal. */
+    default boolean isMark() {
+        return switch (this) {
+            case Voted _ -> true;
+            case Refused refused ->
+                refused.code() == RefusalCode.CONFLICT || refused.code() == RefusalCode.LOCK_EXPIRED;
+        };
+    }
+
     /** A vote that is not yet verified. The votes of one callback share one {@link SignedRoot}. */
     record Voted(int index, Vote vote) implements VoteOutcome {}
 

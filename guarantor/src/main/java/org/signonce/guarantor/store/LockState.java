@@ -2,11 +2,16 @@ package org.signonce.guarantor.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.api.guarantor.RecordPage;
+import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
@@ -54,6 +59,22 @@ public final class LockState {
     public @Nullable Hash findOverlappingSpend(long start, long end) {
         int index = findFirstEndingAfter(start);
         return overlapsRecord(index, end) ? getSpendId(index) : null;
+    }
+
+    /** Returns the lowest {@code maxCount} of the records and intervals that overlap {@code [start, end)}. */
+    public RecordPage listRecords(long start, long end, int maxCount) {
+        List<RecordedRange> ranges = new ArrayList<>();
+        int firstIndex = findFirstEndingAfter(start);
+        for (int index = firstIndex; index <= firstIndex + maxCount && overlapsRecord(index, end); index++) {
+            ranges.add(new RecordedRange(get(index, START), get(index, END), getSpendId(index)));
+        }
+        for (int index = 0; index < getIntervalCount(); index++) {
+            if (intervals.getStart(index) < end && start < intervals.getEnd(index)) {
+                ranges.add(new RecordedRange(intervals.getStart(index), intervals.getEnd(index), null));
+            }
+        }
+        ranges.sort(Comparator.comparingLong(RecordedRange::start));
+        return new RecordPage(ranges.subList(0, Math.min(maxCount, ranges.size())), ranges.size() > maxCount);
     }
 
     /** Returns the end of the highest recorded range. */

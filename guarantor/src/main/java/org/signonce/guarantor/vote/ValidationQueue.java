@@ -8,12 +8,15 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
@@ -25,13 +28,20 @@ import org.signonce.runtime.Environment;
 final class ValidationQueue {
     private static final int TARGET_BATCH_SPENDS = 256;
 
-    /** Receives a refusal or null for each payment, or null if the request was dropped. */
-    @FunctionalInterface
-    interface Callback {
-        void accept(@Nullable RefusalCode @Nullable [] refusals);
-    }
+    sealed interface Result {}
 
-    private record Request(List<Payment> payments, long arrivalMillis, Callback callback) {}
+    /** @param refusals a refusal or null for each payment */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Validated(@Nullable RefusalCode[] refusals) implements Result {}
+
+    /** The request was dropped. */
+    record Overloaded() implements Result {}
+
+    /** A payment that is to be marked has no valid proof of its reversal. */
+    record InvalidProof() implements Result {}
+
+    private record Request(
+            List<Payment> payments, @Nullable MarkRequest markRequest, long arrivalMillis, Consumer<Result> callback) {}
 
     private static final class Client {
         final Deque<Request> requests = new ArrayDeque<>();
@@ -40,6 +50,7 @@ final class ValidationQueue {
 
     private final Environment environment;
     private final GuarantorConfig config;
+    private final NetworkParameters parameters;
     private final SpendValidator validator;
     /** The connections with waiting requests, in the order of their turns. */
     private final LinkedHashMap<Long, Client> clients = new LinkedHashMap<>();
@@ -49,22 +60,24 @@ final class ValidationQueue {
     private boolean intervalElapsed = true;
     private Cancellable intervalTimer = Cancellable.NONE;
 
-    ValidationQueue(Environment environment, GuarantorConfig config, SpendValidator validator) {
+    ValidationQueue(Environment environment, GuarantorConfig config, NetworkParameters parameters) {
         this.environment = environment;
         this.config = config;
-        this.validator = validator;
+        this.parameters = parameters;
+        this.validator = new SpendValidator(parameters);
     }
 
     /** Queues {@code payments} if the connection would then hold at most half of the space that the others leave. */
-    void submit(long connectionId, List<Payment> payments, Callback callback) {
+    void submit(
+            long connectionId, List<Payment> payments, @Nullable MarkRequest markRequest, Consumer<Result> callback) {
         Client client = clients.getOrDefault(connectionId, new Client());
         int availableCount = config.maxQueuedSpends() - (queuedSpendCount - client.spendCount);
         if (client.spendCount + payments.size() > availableCount / 2) {
-            callback.accept(null);
+            callback.accept(new Overloaded());
             return;
         }
         clients.put(connectionId, client);
-        client.requests.add(new Request(payments, environment.getMonotonicMillis(), callback));
+        client.requests.add(new Request(payments, markRequest, environment.getMonotonicMillis(), callback));
         client.spendCount += payments.size();
         queuedSpendCount += payments.size();
         startBatches();
@@ -81,14 +94,14 @@ final class ValidationQueue {
             while (!clients.isEmpty() && payments.size() < TARGET_BATCH_SPENDS) {
                 Request request = takeNextRequest();
                 if (request.arrivalMillis() < oldestArrivalMillis) {
-                    request.callback().accept(null);
+                    request.callback().accept(new Overloaded());
                 } else {
                     requests.add(request);
                     payments.addAll(request.payments());
                 }
             }
             runningBatchCount++;
-            environment.offload(() -> validatePayments(payments), refusals -> finishBatch(requests, refusals));
+            environment.offload(() -> validateRequests(requests, payments), results -> finishBatch(requests, results));
         }
     }
 
@@ -100,6 +113,22 @@ final class ValidationQueue {
             intervalElapsed = true;
             startBatches();
         });
+    }
+
+    private List<Result> validateRequests(List<Request> requests, List<Payment> payments) {
+        @Nullable RefusalCode[] refusals = validatePayments(payments);
+        List<Result> results = new ArrayList<>();
+        int start = 0;
+        for (Request request : requests) {
+            int end = start + request.payments().size();
+            // Without a candidate nothing is marked, and the request has used none of its connection's share.
+            boolean isProven = request.markRequest() == null
+                    || start == end
+                    || request.markRequest().verifyProofs(parameters);
+            results.add(isProven ? new Validated(Arrays.copyOfRange(refusals, start, end)) : new InvalidProof());
+            start = end;
+        }
+        return results;
     }
 
     /** Applies the shared rules. A payment without proofs is queued only if its locks are known to exist. */
@@ -136,14 +165,11 @@ final class ValidationQueue {
         return request;
     }
 
-    private void finishBatch(List<Request> requests, @Nullable RefusalCode[] refusals) {
+    private void finishBatch(List<Request> requests, List<Result> results) {
         runningBatchCount--;
         startBatches();
-        int start = 0;
-        for (Request request : requests) {
-            int end = start + request.payments().size();
-            request.callback().accept(Arrays.copyOfRange(refusals, start, end));
-            start = end;
+        for (int index = 0; index < requests.size(); index++) {
+            requests.get(index).callback().accept(results.get(index));
         }
     }
 }

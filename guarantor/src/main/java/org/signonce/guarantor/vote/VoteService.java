@@ -13,18 +13,17 @@ import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
-import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockState;
 import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.ReversalMarks;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
-import org.signonce.protocol.api.guarantor.OffsetRequest;
+import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.RoutingTable;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
@@ -42,7 +41,7 @@ import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.rpc.Responder;
 
 /**
- * Serves the public methods. A vote passes through validation, then the conflict check and the record in one step of the
+ * Serves votes and reversal marks. A vote passes through validation, then the conflict check and the record in one step of the
  * event loop, then the write to all members, and only then is signed. A retry takes the same path.
  */
 public final class VoteService {
@@ -62,6 +61,7 @@ public final class VoteService {
     /** A request in progress. A payment whose entry in {@code refusals} is null is still a candidate for a vote. */
     private record PendingRequest(
             VoteRequest request,
+            boolean isReversed,
             List<SpendRecord> spends,
             Responder<VoteResponse> responder,
             @Nullable VoteRefusal[] refusals) {
@@ -94,7 +94,7 @@ public final class VoteService {
         this.operatorKey = operatorKey;
         this.store = store;
         this.replicas = replicas;
-        this.validationQueue = new ValidationQueue(environment, config, new SpendValidator(parameters));
+        this.validationQueue = new ValidationQueue(environment, config, parameters);
         // A committee that is registered later is served: a vote for another committee's lock counts for nothing.
         this.foreignCommitteeIds = directory.committees().stream()
                 .filter(committee -> !committee.operators().contains(operatorKey.getPublicKey()))
@@ -107,16 +107,11 @@ public final class VoteService {
 
     public void start() {
         Network network = environment.getNetwork();
-        network.register(GuarantorMethods.VOTE, this::handleVote);
-        network.register(GuarantorMethods.GET_OFFSETS, (_, request, responder) -> handleOffsets(request, responder));
-        network.register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, responder) -> {
-            RoutingTable table = replicas.getRoutingTable();
-            if (table == null) {
-                responder.fail(ErrorCode.UNAVAILABLE, "this node has not yet learned the shard map");
-            } else {
-                responder.respond(table);
-            }
-        });
+        network.register(
+                GuarantorMethods.VOTE, (caller, request, responder) -> handleVote(caller, request, null, responder));
+        network.register(
+                GuarantorMethods.MARK_REVERSED,
+                (caller, request, responder) -> handleVote(caller, request.voteRequest(), request, responder));
     }
 
     public void stop() {
@@ -127,10 +122,12 @@ public final class VoteService {
         return openRequestCount == 0;
     }
 
-    private void handleVote(Caller caller, VoteRequest request, Responder<VoteResponse> responder) {
+    private void handleVote(
+            Caller caller, VoteRequest request, @Nullable MarkRequest markRequest, Responder<VoteResponse> responder) {
         List<Payment> payments = request.payments();
         List<SpendRecord> spends = payments.stream().map(SpendRecord::of).toList();
-        PendingRequest pending = new PendingRequest(request, spends, responder, new VoteRefusal[payments.size()]);
+        PendingRequest pending =
+                new PendingRequest(request, markRequest != null, spends, responder, new VoteRefusal[payments.size()]);
         openRequestCount++;
         requestSpends.record(payments.size());
         ShardPrimary primary = findFirstPrimary(payments);
@@ -149,15 +146,20 @@ public final class VoteService {
         int[] indexes = pending.getCandidateIndexes();
         List<Payment> candidates =
                 Arrays.stream(indexes).mapToObj(payments::get).toList();
-        validationQueue.submit(caller.connectionId(), candidates, codes -> {
-            if (codes == null) {
-                refuseCandidates(pending, RefusalCode.OVERLOADED);
-                return;
+        validationQueue.submit(caller.connectionId(), candidates, markRequest, result -> {
+            switch (result) {
+                case ValidationQueue.Overloaded _ -> refuseCandidates(pending, RefusalCode.OVERLOADED);
+                case ValidationQueue.InvalidProof _ -> {
+                    responder.fail(ErrorCode.INVALID_ARGUMENT, "every payment needs a valid proof of its reversal");
+                    openRequestCount--;
+                }
+                case ValidationQueue.Validated(RefusalCode[] codes) -> {
+                    for (int position = 0; position < indexes.length; position++) {
+                        pending.refuse(indexes[position], codes[position]);
+                    }
+                    recordCandidates(pending, primary);
+                }
             }
-            for (int position = 0; position < indexes.length; position++) {
-                pending.refuse(indexes[position], codes[position]);
-            }
-            recordCandidates(pending, primary);
         });
     }
 
@@ -209,9 +211,19 @@ public final class VoteService {
         long timeSeconds = LockStore.getTimeSeconds(environment);
         long minFallbackTimeMillis = store.getFloorMillis() + parameters.getSettlementMarginMillis();
         List<SpendRecord> spends = new ArrayList<>();
-        for (int index : pending.getCandidateIndexes()) {
+        int[] validIndexes = pending.getCandidateIndexes();
+        for (int index : validIndexes) {
             Payment payment = pending.getPayment(index);
             SpendRecord spend = pending.spends().get(index);
+            if (pending.isReversed()) {
+                // A refused spend is marked too, because the record or floor that refuses it may not be durable yet.
+                SpendRecord mark = ReversalMarks.createMark(spend);
+                store.getTable().addSpend(mark, timeSeconds);
+                spends.add(mark);
+            } else if (ReversalMarks.isMarked(store.getTable(), spend)) {
+                pending.refuse(index, RefusalCode.REVERSED);
+                continue;
+            }
             pending.refusals()[index] = payment.getEarliestFallbackTimeMillis() < minFallbackTimeMillis
                     ? new VoteRefusal(index, RefusalCode.LOCK_EXPIRED, null)
                     : findConflict(index, spend);
@@ -227,7 +239,13 @@ public final class VoteService {
         primary.write(spends, result -> {
             switch (result) {
                 case DURABLE -> signAndRespond(pending);
-                case SEALED -> refuseCandidates(pending, RefusalCode.UNAVAILABLE);
+                case SEALED -> {
+                    // The refusal of a reversed spend is final only with its mark.
+                    for (int index : pending.isReversed() ? validIndexes : pending.getCandidateIndexes()) {
+                        pending.refuse(index, RefusalCode.UNAVAILABLE);
+                    }
+                    signAndRespond(pending);
+                }
                 case FAILED -> failRequest(pending);
             }
         });
@@ -289,19 +307,5 @@ public final class VoteService {
                                 "Spends refused.",
                                 "code",
                                 code.getExternalName()));
-    }
-
-    private void handleOffsets(OffsetRequest request, Responder<List<Long>> responder) {
-        ShardPrimary primary = replicas.findPrimary(request.partitionKey());
-        if (primary == null || primary.isSealed()) {
-            responder.fail(ErrorCode.UNAVAILABLE, "this node is not the primary of key " + request.partitionKey());
-            return;
-        }
-        List<Long> offsets = new ArrayList<>();
-        for (Hash lockId : request.lockIds()) {
-            LockState state = store.getTable().findLock(LockKey.of(request.partitionKey(), lockId));
-            offsets.add(state == null ? 0 : state.getNextOffset());
-        }
-        responder.respond(offsets);
     }
 }

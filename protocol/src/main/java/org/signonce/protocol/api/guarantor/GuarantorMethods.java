@@ -30,5 +30,24 @@ public final class GuarantorMethods {
             new Codec<Long>(ByteWriter::writeVarint, ByteReader::readVarint)
                     .toListCodec("offset count", OffsetRequest.MAX_LOCKS));
 
+    /** Returns one page for each range, and records nothing. Fails like {@link #GET_OFFSETS}. */
+    public static final Method<RecordQuery, List<RecordPage>> GET_RECORDS = new Method<>(
+            103,
+            "guarantor.get_records",
+            Access.PUBLIC,
+            Codec.of(RecordQuery::readFrom),
+            Codec.of(RecordPage::readFrom).toListCodec("page count", RecordQuery.MAX_RANGES));
+
+    /**
+     * Marks spends as reversed on all members, after which {@link #VOTE} refuses them, and returns the votes that
+     * complete them. Idempotent.
+     */
+    public static final Method<MarkRequest, VoteResponse> MARK_REVERSED = new Method<>(
+            104,
+            "guarantor.mark_reversed",
+            Access.PUBLIC,
+            Codec.of(MarkRequest::readFrom),
+            Codec.of(VoteResponse::readFrom));
+
     private GuarantorMethods() {}
 }
