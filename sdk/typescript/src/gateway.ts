@@ -19,10 +19,12 @@ import {
   amountCodec,
   type Payment,
   paymentCodec,
+  paymentIdCodec,
   provenLockCodec,
   type Spend,
   signedSpendCodec,
   spendCodec,
+  sumAmounts,
 } from "./objects.js";
 import { isRetryable, type RefusalCode, refusalCodeCodec } from "./refusals.js";
 import { type Deadline, retryUntil } from "./retry.js";
@@ -31,14 +33,33 @@ import { type Certificate, certificateCodec } from "./votes.js";
 
 const MAX_REQUEST_TIMEOUT_MILLIS = 60_000;
 const ATTEMPT_TIMEOUT_MILLIS = 5_000;
+const SETTLEMENT_STATES = [
+  "unknown",
+  "received",
+  "confirmed",
+  "claimed",
+  "voided",
+  "refund_due",
+  "refunded",
+  "refund_owed",
+] as const;
 
 export type Credential = { merchant: Hex; terminalId: bigint | undefined; token: Hex };
 export type Refused = { kind: "refused"; code: RefusalCode };
 export type PaymentOutcome =
   { kind: "accepted"; certificate: Certificate | undefined } | Refused | { kind: "timed_out" } | { kind: "pending" };
-type Settled<Kind> = Kind extends string ? { kind: Kind; refundedAmount: bigint } : never;
-export type SettlementOutcome =
-  Refused | Settled<"unknown" | "received" | "confirmed" | "claimed" | "voided" | "refund_due" | "refunded">;
+export type SettlementAmounts = {
+  /** What the ledger has credited to the payee for the spend, before refunds. */
+  paidAmount: bigint;
+  /** The part of `paidAmount` that the shopper has back or is certain to get back. */
+  refundedAmount: bigint;
+  /** What the payee must pay back as well, and is not known to have funded. */
+  owedAmount: bigint;
+};
+type SettlementState = (typeof SETTLEMENT_STATES)[number];
+type Settled<Fields, Kind = SettlementState> = Kind extends string ? { kind: Kind } & Fields : never;
+export type SettlementOutcome = Refused | Settled<SettlementAmounts>;
+type SettlementOutcomeV1 = Refused | Settled<{ refundedAmount: bigint }>;
 export type PaymentRequest = {
   credential: Credential | undefined;
   payment: Payment;
@@ -50,7 +71,6 @@ export type Refund = { spend: Spend; refundId: bigint; amount: bigint };
 
 const credentialCodec = struct<Credential>({ merchant: keyCodec, terminalId: optional(varint), token: hashCodec });
 const refusedCodec = struct({ code: refusalCodeCodec });
-const settledCodec = struct({ refundedAmount: varint });
 
 export const paymentOutcomeCodec = union<PaymentOutcome | { kind: "in_progress" }>({
   accepted: [0, struct({ certificate: optional(certificateCodec) })],
@@ -60,19 +80,49 @@ export const paymentOutcomeCodec = union<PaymentOutcome | { kind: "in_progress" 
   in_progress: [4, struct({})],
 });
 
-const settlementOutcomeCodec = union<SettlementOutcome>({
-  refused: [0, refusedCodec],
-  unknown: [1, settledCodec],
-  received: [2, settledCodec],
-  confirmed: [3, settledCodec],
-  claimed: [4, settledCodec],
-  voided: [5, settledCodec],
-  refund_due: [6, settledCodec],
-  refunded: [7, settledCodec],
-});
+function createSettlementCodec<Fields>(fields: Codec<Fields>): Codec<Refused | Settled<Fields>> {
+  const states = SETTLEMENT_STATES.map((state, index) => [state, [index + 1, fields]]);
+  return union({ refused: [0, refusedCodec], ...Object.fromEntries(states) }) as Codec<Refused | Settled<Fields>>;
+}
 
-function defineSettlementMethod<Q>(id: number, request: Codec<Q>): Method<readonly Q[], readonly SettlementOutcome[]> {
+const settlementOutcomeCodec = createSettlementCodec(
+  struct<SettlementAmounts>({ paidAmount: varint, refundedAmount: varint, owedAmount: varint }),
+);
+const settlementOutcomeV1Codec = createSettlementCodec(struct({ refundedAmount: varint }));
+
+/** A method, and the one that gateways of version 1 have instead. */
+type SettlementMethod<Q> = Method<readonly Q[], readonly SettlementOutcome[]> & {
+  version1?: Method<readonly Q[], readonly SettlementOutcomeV1[]>;
+};
+
+function defineSettlementMethod<Q>(id: number, request: Codec<Q>): SettlementMethod<Q> {
   return { id, request: list(request, 1024), response: list(settlementOutcomeCodec) };
+}
+
+function addVersion1<Q>(method: SettlementMethod<Q>, id: number, request = method.request): SettlementMethod<Q> {
+  return { ...method, version1: { id, request, response: list(settlementOutcomeV1Codec) } };
+}
+
+/** A gateway of version 1 reports a refund whether or not the merchant can fund it, so the refund counts as owed. */
+function convertVersion1(outcome: SettlementOutcomeV1, spend: Spend): SettlementOutcome {
+  const amounts = { paidAmount: 0n, refundedAmount: 0n, owedAmount: 0n };
+  const amount = sumAmounts(spend.inputs);
+  switch (outcome.kind) {
+    case "refused":
+      return outcome;
+    case "unknown":
+    case "claimed":
+    case "voided":
+      return { kind: outcome.kind, ...amounts };
+    case "received":
+    case "confirmed":
+      return { kind: outcome.kind, ...amounts, paidAmount: amount, owedAmount: outcome.refundedAmount };
+    case "refund_due":
+      return { kind: outcome.kind, ...amounts, paidAmount: amount, owedAmount: amount };
+    case "refunded":
+    case "refund_owed":
+      return { kind: "refund_owed", ...amounts };
+  }
 }
 
 const SUBMIT_PAYMENTS = {
@@ -89,15 +139,25 @@ const SUBMIT_PAYMENTS = {
   ),
   response: list(paymentOutcomeCodec),
 };
-const REVERSE_PAYMENTS = defineSettlementMethod(
+const paymentFields = { signedSpend: signedSpendCodec, locks: list(provenLockCodec) };
+const reversalFields = { credential: credentialCodec, ...paymentFields };
+const REVERSE_PAYMENTS = addVersion1(
+  defineSettlementMethod(405, struct({ paymentId: paymentIdCodec, ...reversalFields, awaitsFinality: bool })),
   401,
-  struct({ credential: credentialCodec, signedSpend: signedSpendCodec, locks: list(provenLockCodec) }),
+  list(struct(reversalFields)) as Codec<never>,
 );
-const REFUND_PAYMENTS = defineSettlementMethod(
+const REFUND_PAYMENTS = addVersion1(
+  defineSettlementMethod(
+    406,
+    struct({ credential: credentialCodec, spend: spendCodec, refundId: u64, amount: amountCodec }),
+  ),
   402,
-  struct({ credential: credentialCodec, spend: spendCodec, refundId: u64, amount: amountCodec }),
 );
-const GET_PAYMENT_STATUS = defineSettlementMethod(403, struct({ credential: credentialCodec, spend: spendCodec }));
+const GET_PAYMENT_STATUS = addVersion1(
+  defineSettlementMethod(407, struct({ credential: credentialCodec, spend: spendCodec })),
+  403,
+);
+const COMPLETE_SPENDS = defineSettlementMethod(408, struct(paymentFields));
 const GET_TIME_BOUND = { id: 404, request: empty, response: varint };
 
 /** Parses an API key. The error does not repeat the key, which is a secret. */
@@ -178,11 +238,17 @@ export class GatewayClient {
     });
   }
 
-  /** Makes one attempt. Successive values of `attemptIndex` select successive gateways. */
+  /**
+   * Makes one attempt. Successive values of `attemptIndex` select successive gateways. Requires that the terminal has
+   * compared each payment's `paymentId` with the one that it issued, and never submits the payment again.
+   */
   reversePayments(credential: Credential, payments: readonly Payment[], attemptIndex: number) {
     const gateway = this.#endpoints[attemptIndex % this.#endpoints.length] as Endpoint;
-    const requests = payments.map((payment) => ({ credential, ...payment }));
-    return this.transport.call(gateway, REVERSE_PAYMENTS, requests, ATTEMPT_TIMEOUT_MILLIS);
+    const requests = payments.map((payment) => {
+      const { spend } = payment.signedSpend;
+      return { paymentId: spend.paymentId, credential, ...payment, awaitsFinality: false, spend };
+    });
+    return this.#callSettlementMethod(gateway, REVERSE_PAYMENTS, requests, ATTEMPT_TIMEOUT_MILLIS);
   }
 
   refundPayment(credential: Credential, refund: Refund, deadline: Deadline): Promise<SettlementOutcome> {
@@ -191,6 +257,14 @@ export class GatewayClient {
 
   getPaymentStatus(credential: Credential, spend: Spend, deadline: Deadline): Promise<SettlementOutcome> {
     return this.#callUntilFinal(GET_PAYMENT_STATUS, { credential, spend }, deadline);
+  }
+
+  /**
+   * Asks a gateway to certify and submit a spend that the ledger has voided. `locks` may be empty. The outcome is
+   * `voided` if the gateway has taken on the work. Rejects with `UNKNOWN_METHOD` at a gateway of version 1.
+   */
+  completeSpend(payment: Payment, deadline: Deadline): Promise<SettlementOutcome> {
+    return this.#callUntilFinal(COMPLETE_SPENDS, { ...payment, spend: payment.signedSpend.spend }, deadline);
   }
 
   #getGateways(spend: Spend): Endpoint[] {
@@ -217,16 +291,34 @@ export class GatewayClient {
     return { kind: "timed_out" };
   }
 
-  #callUntilFinal<Q extends { spend: Spend }>(
-    method: Method<readonly Q[], readonly SettlementOutcome[]>,
-    request: Q,
+  async #callSettlementMethod<Q>(
+    gateway: Endpoint,
+    method: SettlementMethod<Q>,
+    requests: readonly (NoInfer<Q> & { spend: Spend })[],
+    timeoutMillis: number,
+  ): Promise<readonly SettlementOutcome[]> {
+    try {
+      return await this.transport.call(gateway, method, requests, timeoutMillis);
+    } catch (error) {
+      if (!(error instanceof CallError && error.code === "UNKNOWN_METHOD" && method.version1)) throw error;
+      const outcomes = await this.transport.call(gateway, method.version1, requests, timeoutMillis);
+      if (outcomes.length !== requests.length) {
+        throw new CallError("MALFORMED", `expected ${requests.length} outcomes, got ${outcomes.length}`);
+      }
+      return requests.map(({ spend }, index) => convertVersion1(outcomes[index] as SettlementOutcomeV1, spend));
+    }
+  }
+
+  #callUntilFinal<Q>(
+    method: SettlementMethod<Q>,
+    request: NoInfer<Q> & { spend: Spend },
     deadline: Deadline,
   ): Promise<SettlementOutcome> {
     const gateways = this.#getGateways(request.spend);
     return retryUntil(`gateway method ${method.id}`, deadline, async (attemptIndex) => {
       const gateway = gateways[attemptIndex % gateways.length] as Endpoint;
       const timeoutMillis = Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS);
-      const outcome = getOnlyElement(await this.transport.call(gateway, method, [request], timeoutMillis));
+      const outcome = getOnlyElement(await this.#callSettlementMethod(gateway, method, [request], timeoutMillis));
       if (outcome.kind === "refused" && isRetryable(outcome.code))
         throw new CallError("UNAVAILABLE", `refused with ${outcome.code}`);
       return outcome;

@@ -25,6 +25,9 @@ const REFUSAL_CODES = [
   "refund_limit_exceeded",
   "reversal_key_unregistered",
   "refund_id_reused",
+  "insufficient_funds",
+  "refund_pending",
+  "reversal_not_final",
 ] as const;
 
 export type RefusalCode = (typeof REFUSAL_CODES)[number];
@@ -38,6 +41,8 @@ const RETRYABLE_CODES: ReadonlySet<RefusalCode> = new Set([
   "unavailable",
   "not_settled",
   "reversal_key_unregistered",
+  "refund_pending",
+  "reversal_not_final",
 ]);
 
 export const refusalCodeCodec = enumeration(1, REFUSAL_CODES);

@@ -7,10 +7,10 @@ import { Terminal } from "../src/terminal.js";
 import { createDirectory, failCall, MockTransport, NETWORK, waitUntil } from "./fixtures.js";
 import { ANCHORS, decodeVector } from "./vectors.js";
 
-const [SUBMIT, REVERSE] = [400, 401];
+const [SUBMIT, REVERSE] = [400, 405];
 const API_KEY = `so1_${ANCHORS.ledgerKey}_7_${"00".repeat(32)}`;
 const ACCEPTED = { kind: "accepted", certificate: undefined };
-const VOIDED = { kind: "voided", refundedAmount: 0n };
+const VOIDED = { kind: "voided", paidAmount: 0n, refundedAmount: 0n, owedAmount: 0n };
 const LONG_TIMEOUT = { timeoutMillis: 60_000 };
 
 function createPayment({ payee, amount, paymentId }: Invoice): Payment {

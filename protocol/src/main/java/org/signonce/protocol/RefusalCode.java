@@ -32,7 +32,10 @@ public enum RefusalCode implements Encodable {
     NOT_SETTLED(21, true, "the payment to refund has not credited its payee"),
     REFUND_LIMIT_EXCEEDED(22, false, "the refunds would exceed the payment's amount"),
     REVERSAL_KEY_UNREGISTERED(23, true, "the merchant has not registered its acquirer's reversal key"),
-    REFUND_ID_REUSED(24, false, "an earlier refund of this payment has the same ID and another amount");
+    REFUND_ID_REUSED(24, false, "an earlier refund of this payment has the same ID and another amount"),
+    INSUFFICIENT_FUNDS(25, false, "the merchant's available balance does not cover the refund"),
+    REFUND_PENDING(26, true, "the ledger has not yet decided whether the merchant's balance covers the refund"),
+    REVERSAL_NOT_FINAL(27, true, "the ledger has recorded the reversal, but too few guarantors have");
 
     private static final @Nullable RefusalCode[] BY_ID = new RefusalCode[256];
 
@@ -72,6 +75,16 @@ public enum RefusalCode implements Encodable {
     /** Returns whether the same bytes may succeed later. */
     public boolean isRetryable() {
         return retryable;
+    }
+
+    /** Returns the nearest true code with an ID of at most 24, which is all that version 1 methods may emit. */
+    public RefusalCode toVersion1() {
+        return switch (this) {
+            case INSUFFICIENT_FUNDS -> REFUND_LIMIT_EXCEEDED;
+            case REFUND_PENDING -> UNAVAILABLE;
+            case REVERSAL_NOT_FINAL -> QUORUM_UNAVAILABLE;
+            default -> this;
+        };
     }
 
     public String getDescription() {

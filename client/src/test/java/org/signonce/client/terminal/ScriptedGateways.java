@@ -46,7 +46,7 @@ final class ScriptedGateways {
                     delayByGateway.getOrDefault(endpoint, Duration.ZERO), () -> responder.respond(outcomes));
         });
         environment.getNetwork().register(GatewayMethods.REVERSE_PAYMENTS, (_, requests, responder) -> {
-            reversals.addAll(requests);
+            requests.forEach(reversal -> reversals.add(reversal.request()));
             responder.respond(Collections.nCopies(requests.size(), reversalOutcome));
         });
         environment.getNetwork().register(GatewayMethods.GET_TIME_BOUND, (_, _, responder) -> responder.respond(1L));

@@ -2,14 +2,18 @@ package org.signonce.gateway.rpc;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.GatewayConfig;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.SettlementOutcomeV1;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
@@ -42,7 +46,17 @@ public final class GatewayRpcServer {
         network.register(GatewayMethods.SUBMIT_PAYMENTS, this::handlePayments);
         network.register(
                 GatewayMethods.REVERSE_PAYMENTS,
-                (_, requests, responder) -> settlements.reversePayments(requests, responder::respond));
+                (_, requests, responder) -> settlements.reversePayments(
+                        requests.stream().map(NamedReversal::request).toList(), responder::respond));
+        network.register(
+                GatewayMethods.REVERSE_PAYMENTS_V1,
+                (_, requests, responder) -> settlements.reversePayments(requests, adaptToVersion1(responder)));
+        network.register(
+                GatewayMethods.REFUND_PAYMENTS_V1,
+                (_, requests, responder) -> settlements.refundPayments(requests, adaptToVersion1(responder)));
+        network.register(
+                GatewayMethods.GET_PAYMENT_STATUS_V1,
+                (_, requests, responder) -> settlements.getPaymentStatuses(requests, adaptToVersion1(responder)));
         network.register(
                 GatewayMethods.REFUND_PAYMENTS,
                 (_, requests, responder) -> settlements.refundPayments(requests, responder::respond));
@@ -57,6 +71,11 @@ public final class GatewayRpcServer {
                                 responder::respond,
                                 () -> responder.fail(
                                         ErrorCode.UNAVAILABLE, RefusalCode.NO_TIME_BOUND.getDescription())));
+    }
+
+    private static Consumer<List<SettlementOutcome>> adaptToVersion1(Responder<List<SettlementOutcomeV1>> responder) {
+        return outcomes -> responder.respond(
+                outcomes.stream().map(SettlementOutcomeV1::fromOutcome).toList());
     }
 
     private void handlePayments(

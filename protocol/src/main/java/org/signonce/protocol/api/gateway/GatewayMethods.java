@@ -17,6 +17,9 @@ public final class GatewayMethods {
     private static final Codec<List<SettlementOutcome>> SETTLEMENT_OUTCOMES =
             createBatchCodec(SettlementOutcome::readFrom);
 
+    private static final Codec<List<SettlementOutcomeV1>> SETTLEMENT_OUTCOMES_V1 =
+            createBatchCodec(SettlementOutcomeV1::readFrom);
+
     public static final Method<List<PaymentRequest>, List<PaymentOutcome>> SUBMIT_PAYMENTS = new Method<>(
             400,
             "gateway.submit_payments",
@@ -24,28 +27,27 @@ public final class GatewayMethods {
             createBatchCodec(PaymentRequest::readFrom),
             createBatchCodec(PaymentOutcome::readFrom));
 
-    /** Reverses payments that a terminal did not accept. Repeat each one while its outcome is retryable. */
-    public static final Method<List<ReversalRequest>, List<SettlementOutcome>> REVERSE_PAYMENTS = new Method<>(
+    /** Does not name the tap, so the caller must have compared each spend's payment ID with the one that it issued. */
+    public static final Method<List<ReversalRequest>, List<SettlementOutcomeV1>> REVERSE_PAYMENTS_V1 = new Method<>(
             401,
             "gateway.reverse_payments",
             Access.PUBLIC,
             createBatchCodec(ReversalRequest::readFrom),
-            SETTLEMENT_OUTCOMES);
+            SETTLEMENT_OUTCOMES_V1);
 
-    /** Refunds settled payments. Requires the merchant's own credential. */
-    public static final Method<List<RefundRequest>, List<SettlementOutcome>> REFUND_PAYMENTS = new Method<>(
+    public static final Method<List<RefundRequest>, List<SettlementOutcomeV1>> REFUND_PAYMENTS_V1 = new Method<>(
             402,
             "gateway.refund_payments",
             Access.PUBLIC,
             createBatchCodec(RefundRequest::readFrom),
-            SETTLEMENT_OUTCOMES);
+            SETTLEMENT_OUTCOMES_V1);
 
-    public static final Method<List<StatusRequest>, List<SettlementOutcome>> GET_PAYMENT_STATUS = new Method<>(
+    public static final Method<List<StatusRequest>, List<SettlementOutcomeV1>> GET_PAYMENT_STATUS_V1 = new Method<>(
             403,
             "gateway.get_payment_status",
             Access.PUBLIC,
             createBatchCodec(StatusRequest::readFrom),
-            SETTLEMENT_OUTCOMES);
+            SETTLEMENT_OUTCOMES_V1);
 
     /** Returns the gateway's upper bound on ledger time in milliseconds, or fails with {@code UNAVAILABLE}. */
     public static final Method<Empty, Long> GET_TIME_BOUND = new Method<>(
@@ -54,6 +56,40 @@ public final class GatewayMethods {
             Access.PUBLIC,
             Empty.CODEC,
             new Codec<>(ByteWriter::writeVarint, ByteReader::readVarint));
+
+    /** Reverses payments that a terminal did not accept. Repeat each one while its outcome is retryable. */
+    public static final Method<List<NamedReversal>, List<SettlementOutcome>> REVERSE_PAYMENTS = new Method<>(
+            405,
+            "gateway.reverse_payments_v2",
+            Access.PUBLIC,
+            createBatchCodec(NamedReversal::readFrom),
+            SETTLEMENT_OUTCOMES);
+
+    /** Refunds settled payments. Requires the merchant's own credential. */
+    public static final Method<List<RefundRequest>, List<SettlementOutcome>> REFUND_PAYMENTS = new Method<>(
+            406,
+            "gateway.refund_payments_v2",
+            Access.PUBLIC,
+            createBatchCodec(RefundRequest::readFrom),
+            SETTLEMENT_OUTCOMES);
+
+    public static final Method<List<StatusRequest>, List<SettlementOutcome>> GET_PAYMENT_STATUS = new Method<>(
+            407,
+            "gateway.get_payment_status_v2",
+            Access.PUBLIC,
+            createBatchCodec(StatusRequest::readFrom),
+            SETTLEMENT_OUTCOMES);
+
+    /**
+     * Completes voided spends, for any caller. The outcome is {@code VOIDED} if the gateway has taken on the work or the
+     * spend is already complete. Any other state is that of a spend which is not voided, and which the gateway ignores.
+     */
+    public static final Method<List<CompletionRequest>, List<SettlementOutcome>> COMPLETE_SPENDS = new Method<>(
+            408,
+            "gateway.complete_spends",
+            Access.PUBLIC,
+            createBatchCodec(CompletionRequest::readFrom),
+            SETTLEMENT_OUTCOMES);
 
     private GatewayMethods() {}
 

@@ -10,9 +10,13 @@ import org.signonce.protocol.codec.Encodable;
  * A gateway's answer to a reversal, a refund or a status query: the spend's state on the ledger, or a refusal.
  *
  * @param refusal present exactly when the state is {@code REFUSED}
- * @param refundedAmount in the answer to a status query, the sum that the payee was ordered to pay back; otherwise 0
+ * @param paidAmount what the ledger has credited to the payee for the spend, before refunds
+ * @param refundedAmount the part of {@code paidAmount} that the owner has back or is certain to get back
+ * @param owedAmount what the payee must pay back as well, and is not known to have funded
  */
-public record SettlementOutcome(State state, @Nullable RefusalCode refusal, long refundedAmount) implements Encodable {
+public record SettlementOutcome(
+        State state, @Nullable RefusalCode refusal, long paidAmount, long refundedAmount, long owedAmount)
+        implements Encodable {
     /** The order is the wire format. */
     public enum State {
         /** The gateway refused the request; it says nothing about the spend. */
@@ -23,14 +27,16 @@ public record SettlementOutcome(State state, @Nullable RefusalCode refusal, long
         RECEIVED,
         /** The payee's credit is confirmed. */
         CONFIRMED,
-        /** A conflicting certificate was paid; this one is a claim against the equivocators' bonds. */
+        /** A conflicting certificate was paid. What the locks did not pay of this one is a claim against bonds. */
         CLAIMED,
         /** Reversed before the payee was credited. A certificate credits the owner. */
         VOIDED,
-        /** Reversed after the payee was credited. The ledger moves the amount from the payee to the owner. */
+        /** Reversed after the payee was credited. The amounts tell what is paid back and what is owed. */
         REFUND_DUE,
-        /** Answers a refund: the ledger has recorded it. */
-        REFUNDED
+        /** Answers a refund: the owner has the amount or is certain to get it. */
+        REFUNDED,
+        /** Answers a refund: the ledger has recorded it as the payee's debt, which is not known to be funded. */
+        REFUND_OWED
     }
 
     public SettlementOutcome {
@@ -39,19 +45,23 @@ public record SettlementOutcome(State state, @Nullable RefusalCode refusal, long
         }
     }
 
+    public SettlementOutcome(State state, @Nullable RefusalCode refusal, long refundedAmount) {
+        this(state, refusal, 0, refundedAmount, 0);
+    }
+
     public static SettlementOutcome ofState(State state) {
-        return new SettlementOutcome(state, null, 0);
+        return new SettlementOutcome(state, null, 0, 0, 0);
     }
 
     public static SettlementOutcome ofRefusal(RefusalCode refusal) {
-        return new SettlementOutcome(State.REFUSED, refusal, 0);
+        return new SettlementOutcome(State.REFUSED, refusal, 0, 0, 0);
     }
 
     public static SettlementOutcome readFrom(ByteReader reader) {
         State state = OrdinalCodec.read(reader, "settlement state", State.class);
         return state == State.REFUSED
                 ? ofRefusal(RefusalCode.readFrom(reader))
-                : new SettlementOutcome(state, null, reader.readVarint());
+                : new SettlementOutcome(state, null, reader.readVarint(), reader.readVarint(), reader.readVarint());
     }
 
     /** Returns whether the ledger has given a receipt for a reversal of the spend. */
@@ -70,7 +80,7 @@ public record SettlementOutcome(State state, @Nullable RefusalCode refusal, long
         if (refusal != null) {
             writer.write(refusal);
         } else {
-            writer.writeVarint(refundedAmount);
+            writer.writeVarint(paidAmount).writeVarint(refundedAmount).writeVarint(owedAmount);
         }
     }
 }

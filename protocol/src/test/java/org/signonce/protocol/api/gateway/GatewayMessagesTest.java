@@ -7,8 +7,10 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.gateway.SettlementOutcome.State;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -72,10 +74,16 @@ class GatewayMessagesTest {
                         new PaymentRequest(credential, payment, 280, 300, 1, true),
                         PaymentRequest.ofWallet(payment, 1)));
         assertRoundTrip(
-                GatewayMethods.REVERSE_PAYMENTS.requestCodec(),
+                GatewayMethods.REVERSE_PAYMENTS_V1.requestCodec(),
                 List.of(
                         new ReversalRequest(credential, payment),
                         new ReversalRequest(credential, payment.signedSpend(), List.of())));
+        assertRoundTrip(
+                GatewayMethods.REVERSE_PAYMENTS.requestCodec(),
+                List.of(new NamedReversal(new PaymentId(7, 8, 9), new ReversalRequest(credential, payment), true)));
+        assertRoundTrip(
+                GatewayMethods.COMPLETE_SPENDS.requestCodec(),
+                List.of(new CompletionRequest(payment.signedSpend(), payment.locks())));
         assertRoundTrip(
                 GatewayMethods.REFUND_PAYMENTS.requestCodec(),
                 List.of(new RefundRequest(tokens.issueMerchantCredential(merchant), payment.spend(), -1, 5)));
@@ -98,15 +106,31 @@ class GatewayMessagesTest {
         assertBytes(
                 GatewayMethods.GET_PAYMENT_STATUS.responseCodec(),
                 List.of(
-                        SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED),
-                        SettlementOutcome.ofState(SettlementOutcome.State.UNKNOWN),
-                        SettlementOutcome.ofState(SettlementOutcome.State.RECEIVED),
-                        new SettlementOutcome(SettlementOutcome.State.CONFIRMED, null, 100),
-                        SettlementOutcome.ofState(SettlementOutcome.State.CLAIMED),
-                        SettlementOutcome.ofState(SettlementOutcome.State.VOIDED),
-                        SettlementOutcome.ofState(SettlementOutcome.State.REFUND_DUE),
-                        SettlementOutcome.ofState(SettlementOutcome.State.REFUNDED)),
-                "08 00 13 01 00 02 00 03 64 04 00 05 00 06 00 07 00");
+                        SettlementOutcome.ofRefusal(RefusalCode.INSUFFICIENT_FUNDS),
+                        new SettlementOutcome(State.REFUND_DUE, null, 100, 30, 70)),
+                "02 00 19 06 64 1e 46");
+    }
+
+    @Test
+    void version1OutcomesUseOnlyTheirOwnStatesAndCodesAndOmitWhatIsOwed() {
+        List<SettlementOutcome> outcomes = List.of(
+                SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED),
+                SettlementOutcome.ofState(State.UNKNOWN),
+                SettlementOutcome.ofState(State.RECEIVED),
+                new SettlementOutcome(State.CONFIRMED, null, 280, 100, 50),
+                SettlementOutcome.ofState(State.CLAIMED),
+                SettlementOutcome.ofState(State.VOIDED),
+                SettlementOutcome.ofState(State.REFUND_DUE),
+                SettlementOutcome.ofState(State.REFUNDED),
+                SettlementOutcome.ofState(State.REFUND_OWED));
+        assertBytes(
+                GatewayMethods.GET_PAYMENT_STATUS_V1.responseCodec(),
+                outcomes.stream().map(SettlementOutcomeV1::fromOutcome).toList(),
+                "09 00 13 01 00 02 00 03 64 04 00 05 00 06 00 07 00 06 00");
+        assertThat(RefusalCode.values()).allSatisfy(code -> {
+            assertThat(code.toVersion1().getId()).isLessThanOrEqualTo(24);
+            assertThat(code.toVersion1().isRetryable()).isEqualTo(code.isRetryable());
+        });
     }
 
     private <T> void assertBytes(Codec<T> codec, T value, String expectedHex) {
