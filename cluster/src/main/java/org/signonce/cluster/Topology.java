@@ -1,25 +1,33 @@
 package org.signonce.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.config.Json;
 
 /**
  * The shape of a network, independent of hosts and ports. Every JSON key is optional.
  *
- * @param operators number of guarantor operators
+ * @param operators number of guarantor operators; by default those of one committee
  * @param nodesPerOperator guarantor processes of each operator
- * @param committeeSize n, the number of operators in a committee
- * @param threshold k, the number of votes in a certificate
- * @param committees number of genesis committees; 0 selects {@code operators / committeeSize}
+ * @param committeeSize n, the number of operators in a committee; by default as many as possible
+ * @param threshold k, the number of votes in a certificate; by default {@link QuorumRule#createDefault}
+ * @param committees number of genesis committees; 0 selects the fewest that include every operator
  * @param shardsPerCommittee initial shards of a committee at each operator; 0 selects {@code nodesPerOperator}
  * @param replicationFactor members of each shard; 0 selects 3, or {@code nodesPerOperator} if that is less
  * @param ledgerPartitions number of ledger partitions
@@ -60,15 +68,20 @@ public record Topology(
         Map<String, Object> controller) {
     public static final int GATEWAYS_PER_GROUP = 3;
 
+    /** The size of a local cluster's committee, which is then 5-of-7. */
+    private static final int DEFAULT_COMMITTEE_SIZE = 7;
+
+    /** A topology that states only {@code "threshold": 3} means 3-of-5. */
+    private static final int MIN_SIZE_FOR_STATED_THRESHOLD = 5;
+
+    private static final List<String> COMMITTEE_KEYS =
+            List.of("operators", "committee_size", "threshold", "committees");
+
     public Topology {
-        requireAtLeast("committee_size", committeeSize, 1);
+        var _ = new QuorumRule(threshold, committeeSize);
         requireAtLeast("operators", operators, committeeSize);
         requireAtLeast("nodes_per_operator", nodesPerOperator, 1);
-        if (threshold <= committeeSize / 2 || threshold > committeeSize) {
-            throw new IllegalArgumentException("threshold must be in [%d, %d] for committee_size=%d, got %d"
-                    .formatted(committeeSize / 2 + 1, committeeSize, committeeSize, threshold));
-        }
-        committees = committees == 0 ? operators / committeeSize : committees;
+        committees = committees == 0 ? Math.ceilDiv(operators, committeeSize) : committees;
         shardsPerCommittee = shardsPerCommittee == 0 ? nodesPerOperator : shardsPerCommittee;
         replicationFactor = replicationFactor == 0 ? Math.min(3, nodesPerOperator) : replicationFactor;
         requireAtLeast("replication_factor", replicationFactor, 1);
@@ -91,6 +104,39 @@ public record Topology(
     /** Returns a builder that holds the defaults. */
     public static Builder builder() {
         return new Builder();
+    }
+
+    public QuorumRule getQuorumRule() {
+        return new QuorumRule(threshold, committeeSize);
+    }
+
+    /**
+     * Returns whether {@code file} describes this topology. A committee key that the file omits matches any value,
+     * because an existing cluster keeps its committees whatever the defaults are.
+     */
+    public boolean matchesFile(Path file) {
+        if (!(Json.read(file, JsonNode.class) instanceof ObjectNode stated)) {
+            throw new ConfigException(file + ": expected a JSON object", null);
+        }
+        JsonNode current = Json.getMapper().valueToTree(this);
+        if (stated.path("committees").equals(IntNode.valueOf(0))) {
+            stated.remove("committees");
+        }
+        for (String key : COMMITTEE_KEYS) {
+            if (!stated.has(key)) {
+                stated.set(key, current.get(key));
+            } else if (!stated.get(key).equals(current.get(key))) {
+                return false;
+            }
+        }
+        return equals(Json.convert(file.toString(), stated, Topology.class));
+    }
+
+    /** Returns the indexes of the operators that are in no genesis committee, because {@code committees} is too low. */
+    public List<Integer> listSpareOperators() {
+        return IntStream.range((int) Math.min(operators, (long) committees * committeeSize), operators)
+                .boxed()
+                .toList();
     }
 
     /** Returns the operator indexes of a genesis committee. Committees overlap once the operators are used up. */
@@ -123,10 +169,10 @@ public record Topology(
     /** Has one method for each component of {@link Topology}. */
     @JsonPOJOBuilder(withPrefix = "")
     public static final class Builder {
-        private int operators = 5;
+        private @Nullable Integer operators;
         private int nodesPerOperator = 4;
-        private int committeeSize = 5;
-        private int threshold = 3;
+        private @Nullable Integer committeeSize;
+        private @Nullable Integer threshold;
         private int committees;
         private int shardsPerCommittee;
         private int replicationFactor;
@@ -247,11 +293,14 @@ public record Topology(
         }
 
         public Topology build() {
+            int size = committeeSize != null ? committeeSize : selectCommitteeSize();
             return new Topology(
-                    operators,
+                    operators != null ? operators : size,
                     nodesPerOperator,
-                    committeeSize,
-                    threshold,
+                    size,
+                    threshold != null
+                            ? threshold
+                            : QuorumRule.createDefault(size).threshold(),
                     committees,
                     shardsPerCommittee,
                     replicationFactor,
@@ -268,6 +317,23 @@ public record Topology(
                     heapMib,
                     settings,
                     controller);
+        }
+
+        /** Returns the widest committee that the stated keys allow. */
+        private int selectCommitteeSize() {
+            if (operators != null) {
+                requireAtLeast("operators", operators, 1);
+            }
+            int size;
+            if (threshold != null) {
+                size = Math.max(MIN_SIZE_FOR_STATED_THRESHOLD, QuorumRule.getMaxSafeSize(threshold));
+            } else if (operators == null) {
+                size = DEFAULT_COMMITTEE_SIZE;
+            } else {
+                int committeeCount = committees > 0 ? committees : Math.ceilDiv(operators, Committee.MAX_SIZE);
+                size = Math.clamp(Math.ceilDiv(operators, committeeCount), DEFAULT_COMMITTEE_SIZE, Committee.MAX_SIZE);
+            }
+            return operators == null ? size : Math.min(size, operators);
         }
     }
 }

@@ -62,8 +62,13 @@ public final class ClusterExtension
         this.beforeStart = beforeStart;
     }
 
-    /** Returns the fewest processes that form a 3-of-5 network, with a batch every second. */
+    /** Returns the fewest processes that form an explicit 3-of-5 network, with a batch every second. */
     public static Topology.Builder createSmallTopology() {
+        return createSmallDefaultTopology().operators(5).committeeSize(5).threshold(3);
+    }
+
+    /** Returns the fewest processes that form a network with the default 5-of-7 committee, with a batch every second. */
+    public static Topology.Builder createSmallDefaultTopology() {
         return Topology.builder()
                 .nodesPerOperator(1)
                 .ledgerPartitions(1)

@@ -16,9 +16,9 @@ class QuickStartTest {
                 .split("\n## Quick start\n", 2)[1]
                 .split("\n## ", 2)[0];
         Path clusterDirectory = directory.resolve(".signonce/cluster");
-        // 'cluster up' starts the cluster that it finds. The default one has 29 processes and a batch every 30 s.
+        // 'cluster up' starts the cluster that it finds. The default one has 37 processes and a batch every 30 s.
         try (LocalCluster cluster = LocalCluster.create(
-                clusterDirectory, ClusterExtension.createSmallTopology().build())) {
+                clusterDirectory, ClusterExtension.createSmallDefaultTopology().build())) {
             // The script owns the processes; this object only keeps their ports reserved.
             cluster.detach();
 

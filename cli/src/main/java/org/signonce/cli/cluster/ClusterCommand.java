@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 /** {@code signonce cluster}. */
 @Command(name = "cluster", description = "Run a whole network on this machine, or generate one for a host list.")
 public final class ClusterCommand {
-    private static final String TOPOLOGY_HELP = "JSON topology. Default: 5 operators of 4 nodes, 3-of-5.";
+    private static final String TOPOLOGY_HELP = "JSON topology. Default: 7 operators of 4 nodes, 5-of-7.";
 
     private record NodeRow(
             String name,
@@ -47,13 +47,12 @@ public final class ClusterCommand {
             @Mixin Output output)
             throws IOException, InterruptedException {
         Path directory = option.getDirectory();
-        Topology topology = readTopology(topologyFile);
         boolean exists = Deployment.exists(directory);
         output.printProgress((exists ? "Starting the cluster in " : "Creating a cluster in ") + directory);
         try (LocalCluster cluster =
-                exists ? LocalCluster.attach(directory) : LocalCluster.create(directory, topology)) {
+                exists ? LocalCluster.attach(directory) : LocalCluster.create(directory, readTopology(topologyFile))) {
             Deployment deployment = cluster.getDeployment();
-            if (topologyFile != null && !topology.equals(deployment.topology())) {
+            if (exists && topologyFile != null && !deployment.topology().matchesFile(topologyFile)) {
                 throw new IllegalArgumentException(
                         "%s has another topology; remove it with 'cluster down --delete'".formatted(directory));
             }
@@ -66,6 +65,7 @@ public final class ClusterCommand {
             cluster.startAll(output::printProgress);
             String consoleUrl = new ConsoleProcess(deployment).startIfStopped();
             int exitCode = printNodes(cluster, output);
+            printCommittees(deployment.topology(), output);
             output.printProgress("Console: " + consoleUrl);
             if (foreground) {
                 output.printProgress("Press Ctrl-C to stop the cluster.");
@@ -162,6 +162,21 @@ public final class ClusterCommand {
         var table = new TextTable("NODE", "HOST", "PORT");
         nodes.forEach(node -> table.addRow(node.name(), node.host(), node.port()));
         output.printResult(Map.of("directory", deployment.directory(), "nodes", nodes), table.toString());
+        printCommittees(topology, output);
+    }
+
+    private static void printCommittees(Topology topology, Output output) {
+        String subject = topology.committees() == 1
+                ? "The genesis committee is "
+                : "Each of the %d genesis committees is ".formatted(topology.committees());
+        output.printProgress(subject + topology.getQuorumRule().describeTolerance() + ".");
+        List<String> spareOperators = topology.listSpareOperators().stream()
+                .map(index -> NodeLayout.getOrganization(Role.GUARANTOR, index))
+                .toList();
+        if (!spareOperators.isEmpty()) {
+            output.printProgress("In no committee, because of committees=%d: %s"
+                    .formatted(topology.committees(), String.join(", ", spareOperators)));
+        }
     }
 
     private static Topology readTopology(@Nullable Path file) {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cli.TextTable;
+import org.signonce.cluster.QuorumRule;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Registry;
@@ -47,15 +49,23 @@ public final class CommitteeCommand {
             @Parameters(paramLabel = "ID", description = "An unused committee ID.") int committeeId,
             @Option(names = "--operators", paramLabel = "NAME", split = ",", required = true, description = "Members.")
                     List<String> operatorNames,
-            @Option(names = "--threshold", paramLabel = "K", required = true, description = "Votes in a certificate.")
-                    int threshold)
+            @Option(
+                            names = "--threshold",
+                            paramLabel = "K",
+                            description =
+                                    "Votes in a certificate. Default: the smallest k with k >= 0.6 n and 2k - n >= 3.")
+                    @Nullable
+                    Integer threshold)
             throws IOException {
+        QuorumRule rule = threshold == null
+                ? QuorumRule.createDefault(operatorNames.size())
+                : new QuorumRule(threshold, operatorNames.size());
         Map<PublicKey, String> names = listOperatorNames(options, options.fetchRegistry());
         List<PublicKey> keys =
                 operatorNames.stream().map(name -> findOperatorKey(names, name)).toList();
         options.applyOperation(
-                new Operation.RegisterCommittee(new Committee(committeeId, keys, threshold)),
-                "Registered committee %d, %d-of-%d".formatted(committeeId, threshold, keys.size()));
+                new Operation.RegisterCommittee(new Committee(committeeId, keys, rule.threshold())),
+                "Registered committee %d, %s".formatted(committeeId, rule.describeTolerance()));
     }
 
     @Command(

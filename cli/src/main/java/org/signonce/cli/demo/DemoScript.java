@@ -31,7 +31,7 @@ final class DemoScript {
     private static final long FARE = 280;
     private static final int HONEST_TAP_COUNT = 5;
 
-    /** Thirty cold JVMs on two cores need far longer for their first payment than a gate would wait. */
+    /** Dozens of cold JVMs on two cores need far longer for their first payment than a gate would wait. */
     private static final Duration TAP_TIMEOUT = Duration.ofSeconds(20);
 
     private final Deployment deployment;
@@ -90,11 +90,9 @@ final class DemoScript {
     }
 
     private void fundWallets(Ledger ledger, List<Wallet> wallets) {
-        narrator.accept("\n1. Alice and Mallory each lock %s under a %d-of-%d committee"
-                .formatted(
-                        formatAmount(FUNDING_AMOUNT),
-                        deployment.topology().threshold(),
-                        deployment.topology().committeeSize()));
+        narrator.accept(
+                "\n1. Alice and Mallory each lock %s under a committee".formatted(formatAmount(FUNDING_AMOUNT)));
+        narrator.accept("   " + deployment.topology().getQuorumRule().describeTolerance());
         for (Wallet wallet : wallets) {
             ledger.apply(new Operation.Issue(wallet.getPublicKey(), FUNDING_AMOUNT), deployment.readIssuerKey());
             wallet.fund(FUNDING_AMOUNT);
