@@ -1,20 +1,24 @@
 package org.signonce.runtime.metrics;
 
-/** A monotonically increasing count. Not thread-safe. */
-public final class Counter {
-    private long value;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 
-    Counter() {}
+/** One series of a monotonically increasing count. */
+public final class Counter {
+    private final CounterDataPoint series;
+
+    Counter(CounterDataPoint series) {
+        this.series = series;
+    }
 
     public void increment() {
-        value++;
+        series.inc();
     }
 
     public void add(long amount) {
-        value += amount;
+        series.inc(amount);
     }
 
     public long getValue() {
-        return value;
+        return series.getLongValue();
     }
 }

@@ -1,122 +1,123 @@
 package org.signonce.runtime.metrics;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
-import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 
 /**
- * The metric registry of one environment. Use it only on the event loop.
+ * The Prometheus registry of one environment. Use it only on the event loop.
  *
  * <p>Names follow Prometheus conventions and start with {@code signonce_}. {@code labels} are alternating names and
- * values. Asking again for the same name and labels returns the same metric; keep the result on a hot path.
+ * values. Asking again for the same name and labels returns the same series; keep the result on a hot path.
  */
 public final class Metrics {
-    private static final double INFINITY = Double.POSITIVE_INFINITY;
     private static final double[] SECONDS_BOUNDS = {
-        0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2.5, 5, 30, INFINITY
+        0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2.5, 5, 30
     };
     private static final double[] SIZE_BOUNDS = {
-        1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096, 16_384, 65_536, 262_144, 1_048_576, INFINITY
+        1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096, 16_384, 65_536, 262_144, 1_048_576
     };
 
-    private record Family(String type, String help, Map<String, Object> metricsByLabels) {}
+    private record Family(String name, List<String> labelNames) {
+        static Family of(String name, String... labels) {
+            if (labels.length % 2 != 0) {
+                throw new IllegalArgumentException("labels must be name-value pairs, got " + String.join(",", labels));
+            }
+            return new Family(name, List.of(selectAlternate(labels, 0)));
+        }
+    }
 
-    private final Map<String, Family> families = new TreeMap<>();
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Map<Family, io.prometheus.metrics.core.metrics.Counter> counters = new HashMap<>();
+    private final Map<Family, io.prometheus.metrics.core.metrics.Histogram> histograms = new HashMap<>();
+    private final Map<Family, Map<List<String>, DoubleSupplier>> gauges = new HashMap<>();
 
     public Counter getCounter(String name, String help, String... labels) {
-        return (Counter) getFamily(name, "counter", help).computeIfAbsent(formatLabels(labels), _ -> new Counter());
+        var counter = counters.computeIfAbsent(
+                Family.of(name, labels),
+                _ -> io.prometheus.metrics.core.metrics.Counter.builder()
+                        .name(name)
+                        .help(help)
+                        .labelNames(selectAlternate(labels, 0))
+                        .withoutExemplars()
+                        .register(registry));
+        return new Counter(counter.labelValues(selectAlternate(labels, 1)));
     }
 
     /** Returns a histogram with latency buckets if {@code name} ends in {@code _seconds}, else with size buckets. */
     public Histogram getHistogram(String name, String help, String... labels) {
-        double[] upperBounds = name.endsWith("_seconds") ? SECONDS_BOUNDS : SIZE_BOUNDS;
-        return (Histogram) getFamily(name, "histogram", help)
-                .computeIfAbsent(formatLabels(labels), _ -> new Histogram(upperBounds));
+        // Exemplars and native histograms would read the system clock and start a timer thread.
+        var histogram = histograms.computeIfAbsent(
+                Family.of(name, labels),
+                _ -> io.prometheus.metrics.core.metrics.Histogram.builder()
+                        .name(name)
+                        .help(help)
+                        .labelNames(selectAlternate(labels, 0))
+                        .classicOnly()
+                        .classicUpperBounds(name.endsWith("_seconds") ? SECONDS_BOUNDS : SIZE_BOUNDS)
+                        .withoutExemplars()
+                        .register(registry));
+        return new Histogram(histogram.labelValues(selectAlternate(labels, 1)));
     }
 
     /** Registers or replaces a gauge. {@code value} is evaluated on the event loop at each collection. */
     public void registerGauge(String name, String help, DoubleSupplier value, String... labels) {
-        getFamily(name, "gauge", help).put(formatLabels(labels), value);
+        gauges.computeIfAbsent(Family.of(name, labels), family -> registerGaugeFamily(family, help))
+                .put(List.of(selectAlternate(labels, 1)), value);
     }
 
-    /** Returns every sample by its Prometheus series name, such as {@code signonce_errors_total{code="timeout"}}. */
+    /**
+     * Returns every sample by its series name, such as {@code signonce_errors_total{code="timeout"}}. The labels of a
+     * series are sorted by name.
+     */
     public Map<String, Double> collectSamples() {
         Map<String, Double> samples = new LinkedHashMap<>();
-        families.forEach((name, family) -> samples.putAll(collectFamily(name, family)));
+        formatPrometheusText().lines().filter(line -> !line.startsWith("#")).forEach(line -> {
+            int separatorIndex = line.lastIndexOf(' ');
+            samples.put(
+                    line.substring(0, separatorIndex),
+                    Double.parseDouble(line.substring(separatorIndex + 1).replace("Inf", "Infinity")));
+        });
         return samples;
     }
 
     /** Returns all metrics in the Prometheus text exposition format, version 0.0.4. */
     public String formatPrometheusText() {
-        StringBuilder text = new StringBuilder();
-        families.forEach((name, family) -> {
-            text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, family.help(), name, family.type()));
-            collectFamily(name, family)
-                    .forEach((series, value) -> text.append(series)
-                            .append(' ')
-                            .append(formatNumber(value))
-                            .append('\n'));
-        });
-        return text.toString();
-    }
-
-    private Map<String, Object> getFamily(String name, String type, String help) {
-        Family family = families.computeIfAbsent(name, _ -> new Family(type, help, new TreeMap<>()));
-        if (!family.type().equals(type)) {
-            throw new IllegalArgumentException("metric %s is a %s, not a %s".formatted(name, family.type(), type));
+        var text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, registry.scrape());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return family.metricsByLabels();
+        return text.toString(StandardCharsets.UTF_8);
     }
 
-    private static Map<String, Double> collectFamily(String name, Family family) {
-        Map<String, Double> samples = new LinkedHashMap<>();
-        family.metricsByLabels().forEach((labels, metric) -> {
-            switch (metric) {
-                case Counter counter -> samples.put(formatSeries(name, labels), (double) counter.getValue());
-                case Histogram histogram -> collectHistogram(name, labels, histogram, samples);
-                default -> samples.put(formatSeries(name, labels), ((DoubleSupplier) metric).getAsDouble());
-            }
-        });
-        return samples;
+    private Map<List<String>, DoubleSupplier> registerGaugeFamily(Family family, String help) {
+        Map<List<String>, DoubleSupplier> suppliersByLabelValues = new LinkedHashMap<>();
+        GaugeWithCallback.builder()
+                .name(family.name())
+                .help(help)
+                .labelNames(family.labelNames().toArray(String[]::new))
+                .callback(callback -> suppliersByLabelValues.forEach((labelValues, supplier) ->
+                        callback.call(supplier.getAsDouble(), labelValues.toArray(String[]::new))))
+                .register(registry);
+        return suppliersByLabelValues;
     }
 
-    private static void collectHistogram(String name, String labels, Histogram histogram, Map<String, Double> samples) {
-        long cumulativeCount = 0;
-        for (int index = 0; index < histogram.getBucketCount(); index++) {
-            cumulativeCount += histogram.getObservationCount(index);
-            String bound = formatLabels("le", formatNumber(histogram.getUpperBound(index)));
-            String bucketLabels = labels.isEmpty() ? bound : labels + "," + bound;
-            samples.put(formatSeries(name + "_bucket", bucketLabels), (double) cumulativeCount);
-        }
-        samples.put(formatSeries(name + "_sum", labels), histogram.getSum());
-        samples.put(formatSeries(name + "_count", labels), (double) cumulativeCount);
-    }
-
-    private static String formatSeries(String name, String labels) {
-        return labels.isEmpty() ? name : name + "{" + labels + "}";
-    }
-
-    private static String formatNumber(double value) {
-        if (Double.isInfinite(value)) {
-            return value > 0 ? "+Inf" : "-Inf";
-        }
-        return value == (double) (long) value ? Long.toString((long) value) : Double.toString(value);
-    }
-
-    private static String formatLabels(String... labels) {
-        if (labels.length % 2 != 0) {
-            throw new IllegalArgumentException("labels must be name-value pairs, got " + String.join(",", labels));
-        }
-        StringJoiner text = new StringJoiner(",");
-        for (int index = 0; index < labels.length; index += 2) {
-            String value = labels[index + 1]
-                    .replace("\\", "\\\\")
-                    .replace("\"", "\\\"")
-                    .replace("\n", "\\n");
-            text.add(labels[index] + "=\"" + value + "\"");
-        }
-        return text.toString();
+    /** Returns the label names for {@code firstIndex} 0, and the label values for 1. */
+    private static String[] selectAlternate(String[] labels, int firstIndex) {
+        String[] selected = new String[labels.length / 2];
+        Arrays.setAll(selected, index -> labels[2 * index + firstIndex]);
+        return selected;
     }
 }

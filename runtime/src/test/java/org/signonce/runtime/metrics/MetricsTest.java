@@ -2,6 +2,7 @@ package org.signonce.runtime.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class MetricsTest {
@@ -19,13 +20,30 @@ class MetricsTest {
         assertThat(metrics.formatPrometheusText().lines())
                 .containsSubsequence(
                         "# TYPE errors_total counter",
-                        "errors_total{code=\"a\\\"b\"} 3",
+                        "errors_total{code=\"a\\\"b\"} 3.0",
                         "latency_seconds_bucket{role=\"x\",le=\"0.2\"} 0",
                         "latency_seconds_bucket{role=\"x\",le=\"0.3\"} 1",
                         "latency_seconds_bucket{role=\"x\",le=\"0.5\"} 2",
                         "latency_seconds_bucket{role=\"x\",le=\"+Inf\"} 3",
-                        "latency_seconds_sum{role=\"x\"} 100.75",
                         "latency_seconds_count{role=\"x\"} 3",
+                        "latency_seconds_sum{role=\"x\"} 100.75",
                         "ratio 0.5");
+    }
+
+    @Test
+    void shouldReplaceAGaugeAndKeepSeriesWithDifferentLabelNames() {
+        Metrics metrics = new Metrics();
+        metrics.registerGauge("entries", "Entries.", () -> 1, "queue", "a");
+        metrics.registerGauge("entries", "Entries.", () -> 2, "queue", "b");
+        metrics.registerGauge("entries", "Entries.", () -> 3, "queue", "a");
+        metrics.getCounter("payments_total", "Payments.", "status", "accepted").increment();
+        metrics.getCounter("payments_total", "Payments.", "status", "refused", "code", "conflict").add(4);
+
+        assertThat(metrics.collectSamples())
+                .isEqualTo(Map.of(
+                        "entries{queue=\"a\"}", 3.0,
+                        "entries{queue=\"b\"}", 2.0,
+                        "payments_total{status=\"accepted\"}", 1.0,
+                        "payments_total{code=\"conflict\",status=\"refused\"}", 4.0));
     }
 }
