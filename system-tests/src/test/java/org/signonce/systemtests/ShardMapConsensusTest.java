@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +18,8 @@ import org.signonce.runtime.rpc.CallResult;
 
 /** The shard map on real Ratis peers whose disks are rolled back, torn and lost. */
 class ShardMapConsensusTest {
+    private record Update(long version, long logIndex) {}
+
     @TempDir
     Path directory;
 
@@ -43,15 +46,21 @@ class ShardMapConsensusTest {
     @Test
     void fourVotersKeepAnUpdateThatOneRolledBackDiskForgot() throws Exception {
         try (var group = new ShardMapGroup(directory, 4)) {
-            long version = commitWithoutNodeZeroAndRollBackNodeOne(group, 1, 2, 3);
+            Update update = commitWithoutNodeZeroAndRollBackNodeOne(group, 1, 2, 3);
 
-            // The two peers that lack the update are not a majority, and any third peer holds it.
+            // The two peers that lack the update are not a majority, and any third peer holds it. A candidate that is
+            // granted the other's vote repeatedly has lost the elections in between.
             group.startNodes(0, 1);
-            Thread.sleep(2_000);
-            assertThat(group.findLeader()).isEmpty();
+            RaftCallRecorder candidate = group.getPeer(1).calls();
+            waitUntil(
+                    "n0 has voted for n1 in three elections, or n1 leads",
+                    () -> candidate.listSupportedLogIndexes().size() >= 3 || candidate.hasLed());
+            assertThat(candidate.listSupportedLogIndexes()).allMatch(index -> index < update.logIndex());
+            assertThat(candidate.hasLed()).isFalse();
+            assertThat(group.getPeer(0).calls().hasLed()).isFalse();
             group.startNodes(2);
 
-            assertThat(group.readMap().version()).isEqualTo(version);
+            assertThat(group.readMap().version()).isEqualTo(update.version());
         }
     }
 
@@ -59,11 +68,12 @@ class ShardMapConsensusTest {
     @Test
     void threeVotersLoseAnUpdateThatOneRolledBackDiskForgot() throws Exception {
         try (var group = new ShardMapGroup(directory, 3)) {
-            long version = commitWithoutNodeZeroAndRollBackNodeOne(group, 1, 2);
+            Update update = commitWithoutNodeZeroAndRollBackNodeOne(group, 1, 2);
 
             group.startNodes(0, 1);
 
-            assertThat(group.readMap().version()).isLessThan(version);
+            assertThat(group.readMap().version()).isLessThan(update.version());
+            assertThat(group.getPeer(1).calls().hasLed()).isTrue();
         }
     }
 
@@ -149,17 +159,22 @@ class ShardMapConsensusTest {
         group.commitUpdates(1);
     }
 
-    /** Returns the version of an update that only the voters after n1 still hold. All nodes are stopped. */
-    private static long commitWithoutNodeZeroAndRollBackNodeOne(ShardMapGroup group, int... majority) throws Exception {
+    /** Returns an update that only the voters after n1 still hold. All nodes are stopped. */
+    private static Update commitWithoutNodeZeroAndRollBackNodeOne(ShardMapGroup group, int... majority) throws Exception {
         group.startNodes(majority);
         group.commitUpdates(1);
         group.stopNodes(1);
         group.backUpDisk(1);
         group.startNodes(1);
         long version = group.commitUpdates(1);
+        long logIndex = IntStream.of(majority)
+                .mapToLong(index -> group.getPeer(index).calls().getMaxReplicatedIndex())
+                .max()
+                .orElseThrow();
         group.stopNodes(majority);
         group.restoreDisk(1);
-        return version;
+        // The update is followed by the read that confirmed it.
+        return new Update(version, logIndex - 1);
     }
 
     /** Appends the first bytes of an entry and then preallocated zeros, as a power loss during a write leaves them. */

@@ -25,6 +25,8 @@ import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Network;
+import org.signonce.testkit.fault.process.ForwardingEnvironment;
 import org.signonce.runtime.tls.CertificateAuthority;
 
 /** The Ratis peers of one operator in this JVM, on real sockets and files. */
@@ -36,7 +38,7 @@ final class ShardMapGroup implements AutoCloseable {
     private static final RaftSettings SETTINGS =
             new RaftSettings(Duration.ofMillis(500), Duration.ofSeconds(3), SNAPSHOT_INTERVAL_ENTRIES);
 
-    record Peer(ProductionEnvironment environment, RatisShardMapStore store, AtomicLong learnedVersion) {
+    record Peer(ProductionEnvironment environment, RatisShardMapStore store, AtomicLong learnedVersion, RaftCallRecorder calls) {
         CallResult<ShardMap> read() {
             return environment.await(store::read);
         }
@@ -76,14 +78,21 @@ final class ShardMapGroup implements AutoCloseable {
                     .build();
             NodeEntry node = nodes.get(index);
             var learnedVersion = new AtomicLong();
+            var calls = new RaftCallRecorder(environment.getNetwork());
+            var recordedEnvironment = new ForwardingEnvironment(environment) {
+                @Override
+                public Network getNetwork() {
+                    return calls;
+                }
+            };
             RatisShardMapStore store = environment.callOnLoop(
-                    () -> new RatisShardMapStore(environment, NETWORK_ID, node, getDataDirectory(index), SETTINGS));
+                    () -> new RatisShardMapStore(recordedEnvironment, NETWORK_ID, node, getDataDirectory(index), SETTINGS));
             environment.runOnLoop(() -> {
                 store.subscribe(map -> learnedVersion.set(map.version()));
                 store.start();
             });
             environment.listen(node.endpoint().host(), node.endpoint().port());
-            peers.put(index, new Peer(environment, store, learnedVersion));
+            peers.put(index, new Peer(environment, store, learnedVersion, calls));
         }
     }
 
