@@ -160,7 +160,8 @@ class ShardMapConsensusTest {
     }
 
     /** Returns an update that only the voters after n1 still hold. All nodes are stopped. */
-    private static Update commitWithoutNodeZeroAndRollBackNodeOne(ShardMapGroup group, int... majority) throws Exception {
+    private static Update commitWithoutNodeZeroAndRollBackNodeOne(ShardMapGroup group, int... majority)
+            throws Exception {
         group.startNodes(majority);
         group.commitUpdates(1);
         group.stopNodes(1);

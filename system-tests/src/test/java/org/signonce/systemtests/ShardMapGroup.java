@@ -26,8 +26,8 @@ import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
-import org.signonce.testkit.fault.process.ForwardingEnvironment;
 import org.signonce.runtime.tls.CertificateAuthority;
+import org.signonce.testkit.fault.process.ForwardingEnvironment;
 
 /** The Ratis peers of one operator in this JVM, on real sockets and files. */
 final class ShardMapGroup implements AutoCloseable {
@@ -38,7 +38,11 @@ final class ShardMapGroup implements AutoCloseable {
     private static final RaftSettings SETTINGS =
             new RaftSettings(Duration.ofMillis(500), Duration.ofSeconds(3), SNAPSHOT_INTERVAL_ENTRIES);
 
-    record Peer(ProductionEnvironment environment, RatisShardMapStore store, AtomicLong learnedVersion, RaftCallRecorder calls) {
+    record Peer(
+            ProductionEnvironment environment,
+            RatisShardMapStore store,
+            AtomicLong learnedVersion,
+            RaftCallRecorder calls) {
         CallResult<ShardMap> read() {
             return environment.await(store::read);
         }
@@ -85,8 +89,8 @@ final class ShardMapGroup implements AutoCloseable {
                     return calls;
                 }
             };
-            RatisShardMapStore store = environment.callOnLoop(
-                    () -> new RatisShardMapStore(recordedEnvironment, NETWORK_ID, node, getDataDirectory(index), SETTINGS));
+            RatisShardMapStore store = environment.callOnLoop(() ->
+                    new RatisShardMapStore(recordedEnvironment, NETWORK_ID, node, getDataDirectory(index), SETTINGS));
             environment.runOnLoop(() -> {
                 store.subscribe(map -> learnedVersion.set(map.version()));
                 store.start();

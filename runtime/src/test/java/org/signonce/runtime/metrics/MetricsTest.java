@@ -37,7 +37,8 @@ class MetricsTest {
         metrics.registerGauge("entries", "Entries.", () -> 2, "queue", "b");
         metrics.registerGauge("entries", "Entries.", () -> 3, "queue", "a");
         metrics.getCounter("payments_total", "Payments.", "status", "accepted").increment();
-        metrics.getCounter("payments_total", "Payments.", "status", "refused", "code", "conflict").add(4);
+        metrics.getCounter("payments_total", "Payments.", "status", "refused", "code", "conflict")
+                .add(4);
 
         assertThat(metrics.collectSamples())
                 .isEqualTo(Map.of(

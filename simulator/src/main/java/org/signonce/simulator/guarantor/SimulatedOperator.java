@@ -24,6 +24,7 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
@@ -38,8 +39,21 @@ import org.signonce.simulator.SimulatedShardMap;
  */
 public final class SimulatedOperator {
     /** Pages of about two locks and early checkpoints, so that short runs cover both. */
-    private static final GuarantorConfig CONFIG =
-            new GuarantorConfig(1_024, 1_000, 1_000, 2, 500, 150, 2_000, 4_000, 8);
+    private static final GuarantorConfig CONFIG = Json.applyOverrides(
+            "scenario",
+            GuarantorConfig.DEFAULTS,
+            Json.getMapper()
+                    .createObjectNode()
+                    .put("max_queued_spends", 1_024)
+                    .put("max_queue_delay_millis", 1_000)
+                    .put("batch_interval_micros", 1_000)
+                    .put("validation_parallelism", 2)
+                    .put("replication_timeout_millis", 500)
+                    .put("page_bytes", 150)
+                    .put("checkpoint_min_log_bytes", 2_000)
+                    .put("checkpoint_bytes_per_second", 4_000)
+                    .put("max_unsettled_records", 8),
+            GuarantorConfig.class);
 
     private static final String ORGANIZATION = "operator";
     private static final int PORT = 7000;

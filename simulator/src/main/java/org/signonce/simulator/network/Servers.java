@@ -87,8 +87,14 @@ public final class Servers {
     }
 
     private void addLedgerPartition(NetworkDirectory.LedgerPartition partition) {
+        ObjectNode overrides = Json.getMapper()
+                .createObjectNode()
+                .put("claim_window_millis", CLAIM_WINDOW_MILLIS)
+                .put("max_backlog_bytes", testbed.scenario.hasSmallQueues() ? 2 << 10 : 0)
+                .put("snapshot_interval_bytes", 16 << 10)
+                .put("index_bucket_count", 64);
         LedgerConfig config =
-                new LedgerConfig(CLAIM_WINDOW_MILLIS, testbed.scenario.hasSmallQueues() ? 2 << 10 : 0, 16 << 10, 64);
+                Json.applyOverrides("scenario", LedgerConfig.createDefault(), overrides, LedgerConfig.class);
         for (Endpoint endpoint : List.of(partition.primary(), Objects.requireNonNull(partition.mirror()))) {
             addNode(
                     endpoint,

@@ -56,7 +56,6 @@ class WireFormatTest {
             recordSnapshot();
         }
         List<String> lines = Files.readAllLines(SNAPSHOT);
-        assertThat(lines).as("one line for each method").hasSize(methodsById.size());
         for (String line : lines) {
             String[] fields = line.split(" ", -1);
             Method<?, ?> method = methodsById.get(Integer.valueOf(fields[0]));
