@@ -30,9 +30,9 @@ import org.signonce.checker.wire.SpendFields;
 final class BucketHistory {
     private static final RecordType[] RECORD_TYPES = RecordType.values();
 
-    final Map<Bytes32, SpendHistory> spends = new HashMap<>();
-    final Map<Bytes32, LockHistory> locks = new HashMap<>();
-    final AccountBook accounts;
+    final Map<Bytes32, SpendEvents> spends = new HashMap<>();
+    final Map<Bytes32, LockEvents> locks = new HashMap<>();
+    final AccountChecker accounts;
     /** The owners that this worker's clients recorded. An exported partition may also hold other workers' owners. */
     final Set<Bytes32> recordedOwners = new HashSet<>();
 
@@ -43,7 +43,7 @@ final class BucketHistory {
     BucketHistory(CheckContext context) {
         this.context = context;
         this.findings = context.findings();
-        this.accounts = new AccountBook(context);
+        this.accounts = new AccountChecker(context);
         this.hasher = new DomainHasher(Bytes32.parseHex(context.facts().networkId()));
     }
 
@@ -62,11 +62,11 @@ final class BucketHistory {
     private void addClientRecord(RecordType type, ByteBuffer fields) {
         if (type == RecordType.RECLAIM_RECEIPT) {
             recordedOwners.add(EventRouter.readKey(fields));
-            LockHistory lock = getLock(Bytes32.readHash(HistoryReader.readByteString(fields)));
+            LockEvents lock = getLock(Bytes32.readHash(HistoryReader.readByteString(fields)));
             lock.reclaimDueHeight = getEarlierHeight(lock.reclaimDueHeight, fields.getLong());
             return;
         }
-        SpendHistory history = getSpend(SpendFields.read(HistoryReader.readByteString(fields), hasher));
+        SpendEvents history = getSpend(SpendFields.read(HistoryReader.readByteString(fields), hasher));
         recordedOwners.add(history.spend.owner());
         switch (type) {
             case TAP -> addTap(history, TapRecord.read(fields));
@@ -83,7 +83,7 @@ final class BucketHistory {
         }
     }
 
-    private void addTap(SpendHistory history, TapRecord tap) {
+    private void addTap(SpendEvents history, TapRecord tap) {
         long price = tap.price();
         SenderKind sender = tap.sender();
         long voterMask = tap.voterMask();
@@ -116,7 +116,7 @@ final class BucketHistory {
         }
     }
 
-    private void addProbe(SpendHistory history, Bytes32 operator, boolean voted) {
+    private void addProbe(SpendEvents history, Bytes32 operator, boolean voted) {
         findings.addCount("probes", 1);
         if (voted) {
             history.voterMask |= getMemberBit(history, operator);
@@ -127,7 +127,7 @@ final class BucketHistory {
         }
     }
 
-    private static void addReceipt(SpendHistory history, long height, boolean refused) {
+    private static void addReceipt(SpendEvents history, long height, boolean refused) {
         history.isReceiptRefusal = refused && (history.receiptHeight < 0 || history.isReceiptRefusal);
         history.receiptHeight = getEarlierHeight(history.receiptHeight, height);
     }
@@ -144,7 +144,7 @@ final class BucketHistory {
             case RefundPayment payment -> accounts.addRefundPayment(payment.spendId(), height, payment.amount());
             case Reclaim reclaim -> addReclaim(reclaim, height, order);
             case LockCredit(var created) -> {
-                LockHistory lock = getLock(created.id());
+                LockEvents lock = getLock(created.id());
                 if (lock.lock != null) {
                     findings.addViolation(Check.LOCK_CREATED_TWICE, "lock %s was created twice", created.id());
                 }
@@ -166,7 +166,7 @@ final class BucketHistory {
     }
 
     private void addSettlement(Settlement settlement, long height, long order) {
-        SpendHistory history = getSpend(settlement.spend());
+        SpendEvents history = getSpend(settlement.spend());
         if (history.outcome != null) {
             findings.addViolation(
                     Check.SETTLED_TWICE,
@@ -185,7 +185,7 @@ final class BucketHistory {
     }
 
     private void addReversal(Reversal reversal, long height) {
-        SpendHistory history = getSpend(reversal.spend());
+        SpendEvents history = getSpend(reversal.spend());
         if (history.reversalHeight >= 0) {
             findings.addViolation(Check.REFUND_MISMATCH, "spend %s was reversed twice", history.spend.id());
         }
@@ -195,7 +195,7 @@ final class BucketHistory {
     }
 
     private void addReclaim(Reclaim reclaim, long height, long order) {
-        LockHistory lock = getLock(reclaim.lockId());
+        LockEvents lock = getLock(reclaim.lockId());
         if (lock.reclaimHeight >= 0) {
             findings.addViolation(Check.RANGE_PAID_TWICE, "lock %s was reclaimed twice", reclaim.lockId());
         }
@@ -204,23 +204,23 @@ final class BucketHistory {
         lock.reclaimedAmount = reclaim.amount();
     }
 
-    private SpendHistory getSpend(SpendFields spend) {
-        SpendHistory history = spends.get(spend.id());
+    private SpendEvents getSpend(SpendFields spend) {
+        SpendEvents history = spends.get(spend.id());
         if (history == null) {
-            history = new SpendHistory(spend, context.committees().getCommittee(spend.committeeId()));
+            history = new SpendEvents(spend, context.committees().getCommittee(spend.committeeId()));
             spends.put(spend.id(), history);
             for (SpendFields.Range range : spend.inputs()) {
-                getLock(range.lockId()).uses.add(new LockHistory.Use(range.start(), range.end(), history));
+                getLock(range.lockId()).uses.add(new LockEvents.Use(range.start(), range.end(), history));
             }
         }
         return history;
     }
 
-    LockHistory getLock(Bytes32 lockId) {
-        return locks.computeIfAbsent(lockId, _ -> new LockHistory());
+    LockEvents getLock(Bytes32 lockId) {
+        return locks.computeIfAbsent(lockId, _ -> new LockEvents());
     }
 
-    private static long getMemberBit(SpendHistory history, Bytes32 operator) {
+    private static long getMemberBit(SpendEvents history, Bytes32 operator) {
         int memberIndex = history.committee.operators().indexOf(operator);
         return memberIndex < 0 ? 0 : 1L << memberIndex;
     }

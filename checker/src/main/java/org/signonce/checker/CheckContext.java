@@ -6,8 +6,8 @@ import org.signonce.checker.history.NetworkFacts;
 record CheckContext(
         NetworkFacts facts,
         CommitteeTable committees,
-        EvidenceIndex evidence,
-        ClaimBook claims,
+        EvidenceArrivals evidence,
+        ClaimChecker claims,
         LedgerChecker ledger,
         ReturnDeadlines deadlines,
         Findings findings) {
@@ -17,13 +17,14 @@ record CheckContext(
         return new CheckContext(
                 facts,
                 new CommitteeTable(facts),
-                new EvidenceIndex(),
-                new ClaimBook(),
+                new EvidenceArrivals(),
+                new ClaimChecker(),
                 new LedgerChecker(facts, findings),
                 new ReturnDeadlines(facts),
                 findings);
     }
 
+    /** A history ends with the newest sealed batch, which confirms the one {@code confirmationDepth - 1} before it. */
     boolean isConfirmed(long height) {
         return height + facts.confirmationDepth() - 1 <= ledger.getLastHeight();
     }

@@ -38,7 +38,7 @@ public final class HistoryChecker {
             }
             Map<Integer, List<Long>> creditImbalances = context.ledger().checkBatches();
             context.evidence().checkEvidence(context.committees(), context.findings());
-            ClaimBook claims = context.claims();
+            ClaimChecker claims = context.claims();
             claims.checkClaims(context.findings());
             return context.findings().createReport(creditImbalances, claims.getClaimedValue(), claims.getUnpaidValue());
         } catch (UncheckedIOException e) {

@@ -28,7 +28,7 @@ final class OverlapChecker {
 
     void checkOverlaps() {
         bucket.locks.values().forEach(this::sweepLock);
-        for (SpendHistory history : bucket.spends.values()) {
+        for (SpendEvents history : bucket.spends.values()) {
             boolean isClaim = history.outcome == SpendOutcome.CLAIMED || history.outcome == SpendOutcome.CLAIM_VOIDED;
             if (isClaim && !spendsOverlappingSettled.contains(history.spend.id())) {
                 findings.addViolation(
@@ -37,13 +37,13 @@ final class OverlapChecker {
         }
     }
 
-    private void sweepLock(LockHistory lock) {
+    private void sweepLock(LockEvents lock) {
         if (lock.uses.size() < 2) {
             return;
         }
-        lock.uses.sort(Comparator.comparingLong(LockHistory.Use::start));
-        List<LockHistory.Use> open = new ArrayList<>();
-        for (LockHistory.Use use : lock.uses) {
+        lock.uses.sort(Comparator.comparingLong(LockEvents.Use::start));
+        List<LockEvents.Use> open = new ArrayList<>();
+        for (LockEvents.Use use : lock.uses) {
             if (use.spend().voterMask != 0 || use.spend().hasQuorum()) {
                 open.removeIf(earlier -> earlier.end() <= use.start());
                 open.forEach(earlier -> checkPair(earlier.spend(), use.spend()));
@@ -52,7 +52,7 @@ final class OverlapChecker {
         }
     }
 
-    private void checkPair(SpendHistory first, SpendHistory second) {
+    private void checkPair(SpendEvents first, SpendEvents second) {
         Bytes32 firstId = first.spend.id();
         Bytes32 secondId = second.spend.id();
         if (firstId.equals(secondId) || !checkedPairs.add(Set.of(firstId, secondId))) {
@@ -85,7 +85,7 @@ final class OverlapChecker {
     }
 
     /** Returns the number of declared equivocators in the committee. */
-    private int checkSharedVoters(SpendHistory first, SpendHistory second) {
+    private int checkSharedVoters(SpendEvents first, SpendEvents second) {
         int equivocatorCount = 0;
         List<Bytes32> operators = first.committee.operators();
         boolean isSameCommittee = first.spend.committeeId() == second.spend.committeeId();
@@ -109,18 +109,18 @@ final class OverlapChecker {
         return equivocatorCount;
     }
 
-    private void checkEvidenceDelay(SpendHistory first, SpendHistory second, int member) {
+    private void checkEvidenceDelay(SpendEvents first, SpendEvents second, int member) {
         long shownTimeMs = Math.max(first.getShownTimeMs(member), second.getShownTimeMs(member));
-        if (shownTimeMs == EvidenceIndex.NEVER) {
+        if (shownTimeMs == EvidenceArrivals.NEVER) {
             return;
         }
         findings.addCount("equivocations_shown", 1);
         Bytes32 operator = first.committee.operators().get(member);
         long evidenceTimeMs = context.evidence().getEvidenceTimeMs(operator, first.spend.id(), second.spend.id());
-        if (evidenceTimeMs == EvidenceIndex.NEVER && context.evidence().isFeedFull(operator)) {
+        if (evidenceTimeMs == EvidenceArrivals.NEVER && context.evidence().isFeedFull(operator)) {
             return;
         }
-        if (evidenceTimeMs == EvidenceIndex.NEVER) {
+        if (evidenceTimeMs == EvidenceArrivals.NEVER) {
             findings.addViolation(
                     Check.EVIDENCE_MISSING,
                     "no evidence shows that operator %s signed %s and %s",

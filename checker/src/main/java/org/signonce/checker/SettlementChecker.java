@@ -18,7 +18,7 @@ final class SettlementChecker {
     }
 
     void checkSettlement() {
-        for (SpendHistory history : bucket.spends.values()) {
+        for (SpendEvents history : bucket.spends.values()) {
             checkInputs(history);
             checkArrival(history);
             checkReversal(history);
@@ -32,13 +32,13 @@ final class SettlementChecker {
     }
 
     /** A spend on the ledger lies within locks of its owner that existed and were not yet reclaimed. */
-    private void checkInputs(SpendHistory history) {
+    private void checkInputs(SpendEvents history) {
         if (history.outcome == null) {
             return;
         }
         SpendFields spend = history.spend;
         for (SpendFields.Range range : spend.inputs()) {
-            LockHistory lockHistory = bucket.getLock(range.lockId());
+            LockEvents lockHistory = bucket.getLock(range.lockId());
             LockFields lock = lockHistory.lock;
             if (lock == null
                     || lockHistory.creationHeight >= history.settlementHeight
@@ -54,7 +54,7 @@ final class SettlementChecker {
         }
     }
 
-    private static boolean isAfterReclaim(SpendHistory history, LockHistory lock) {
+    private static boolean isAfterReclaim(SpendEvents history, LockEvents lock) {
         return lock.reclaimHeight >= 0
                 && (history.settlementHeight == lock.reclaimHeight
                         ? history.settlementOrder > lock.reclaimOrder
@@ -62,7 +62,7 @@ final class SettlementChecker {
     }
 
     /** P3: an accepted spend, or a certificate that reached the ledger in time, is confirmed. */
-    private void checkArrival(SpendHistory history) {
+    private void checkArrival(SpendEvents history) {
         boolean isAccepted = history.acceptedTapCount > 0;
         if (history.outcome != null) {
             if (isAccepted && !context.isConfirmed(history.settlementHeight)) {
@@ -89,12 +89,12 @@ final class SettlementChecker {
         }
     }
 
-    private boolean hasExportedReceipt(SpendHistory history) {
+    private boolean hasExportedReceipt(SpendEvents history) {
         return history.receiptHeight >= 0
                 && history.receiptHeight <= context.ledger().getLastHeight();
     }
 
-    private boolean hasTimelyReceipt(SpendHistory history) {
+    private boolean hasTimelyReceipt(SpendEvents history) {
         if (!hasExportedReceipt(history) || !history.hasQuorum()) {
             return false;
         }
@@ -106,7 +106,7 @@ final class SettlementChecker {
     }
 
     /** The reversal's decision, the spend's outcome and the refunds agree, whatever the terminal decided. */
-    private void checkReversal(SpendHistory history) {
+    private void checkReversal(SpendEvents history) {
         SpendFields spend = history.spend;
         if (history.reversalHeight >= 0 && bucket.recordedOwners.contains(spend.owner())) {
             findings.addCount("reversals", 1);
@@ -133,7 +133,7 @@ final class SettlementChecker {
     }
 
     /** The shopper's net debit is the price, unless the merchant refunded it. */
-    private void checkAcceptedTap(SpendHistory history) {
+    private void checkAcceptedTap(SpendEvents history) {
         SpendFields spend = history.spend;
         findings.addCount("accepted_taps", 1);
         if (history.acceptedTapCount > 1) {
@@ -161,7 +161,7 @@ final class SettlementChecker {
     }
 
     /** The shopper's net debit is zero. */
-    private void checkFailedTap(SpendHistory history) {
+    private void checkFailedTap(SpendEvents history) {
         SpendFields spend = history.spend;
         if (history.isPayeeCredited() && history.refundOrdered < spend.amount()) {
             findings.addViolation(
@@ -177,7 +177,7 @@ final class SettlementChecker {
     }
 
     /** An honest shopper's money is back before the run ends, and by the deadline if the history gives one. */
-    private void checkReturn(SpendHistory history) {
+    private void checkReturn(SpendEvents history) {
         SpendFields spend = history.spend;
         long deadline = context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMs, false);
         if (!history.hasConsumedInputs()) {
@@ -219,7 +219,7 @@ final class SettlementChecker {
                 .anyMatch(lock -> lock != null && lock.terms().fallbackTimeMs() < limitMs);
     }
 
-    private void checkLock(Bytes32 lockId, LockHistory history) {
+    private void checkLock(Bytes32 lockId, LockEvents history) {
         LockFields lock = history.lock;
         if (lock == null) {
             if (history.reclaimHeight >= 0
@@ -230,7 +230,7 @@ final class SettlementChecker {
             return;
         }
         long unspentAmount = lock.amount();
-        for (LockHistory.Use use : history.uses) {
+        for (LockEvents.Use use : history.uses) {
             unspentAmount -= use.spend().hasConsumedInputs() ? use.end() - use.start() : 0;
         }
         boolean isDue = history.reclaimDueHeight >= 0

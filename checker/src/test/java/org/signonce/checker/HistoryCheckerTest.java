@@ -187,6 +187,15 @@ class HistoryCheckerTest {
                     .isEqualTo(1);
         }
 
+        @ParameterizedTest
+        @CsvSource({"1, 2, 0", "2, 2, 1", "2, 3, 0", "20, 20, 1", "20, 21, 0"})
+        void countsAnAcceptedSpendAsUnsettledUntilItsBatchIsConfirmed(int depth, long lastHeight, long unsettledCount)
+                throws Exception {
+            history.confirmationDepth = depth;
+            history.sealUntilOpen(lastHeight);
+            assertThat(expectViolations().unsettled()).isEqualTo(unsettledCount);
+        }
+
         @Test
         void reportsATimelyCertificateThatAReclaimDisplaced() throws Exception {
             submitRefusedCertificateThenReclaim(FALLBACK_HEIGHT - 2);
@@ -331,6 +340,20 @@ class HistoryCheckerTest {
             recordEvent(eventInBatch4);
             returnMoney(deadline + 1);
             expectViolations(Check.FAILED_TAP_RETURNED_LATE);
+        }
+
+        @ParameterizedTest
+        @CsvSource({"2, 5", "2, 6", "20, 5", "20, 6"})
+        void setsTheSameDeadlineAtEveryConfirmationDepth(int depth, long returnHeight) throws Exception {
+            history.confirmationDepth = depth;
+            recordEvent("none");
+            returnMoney(returnHeight);
+            history.sealUntilOpen(returnHeight + depth - 1);
+            if (returnHeight == 5) {
+                expectViolations();
+            } else {
+                expectViolations(Check.FAILED_TAP_RETURNED_LATE);
+            }
         }
 
         @Test

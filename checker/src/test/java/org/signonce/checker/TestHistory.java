@@ -41,10 +41,14 @@ final class TestHistory {
     final HistoryWriter writer;
     final TestKey merchant = createKey();
     final List<TestKey> operators = Stream.generate(this::createKey).limit(5).toList();
+    int confirmationDepth = 1;
 
     TestHistory(Path directory) throws IOException, GeneralSecurityException {
         this.directory = directory;
         this.writer = new HistoryWriter(directory, "test");
+    }
+
+    private void writeFacts() throws IOException {
         List<String> operatorKeys =
                 operators.stream().map(key -> key.point().toString()).toList();
         new NetworkFacts(
@@ -52,8 +56,8 @@ final class TestHistory {
                         ledger.getKeyHex(),
                         0,
                         TestLedger.INTERVAL_MS,
-                        1,
-                        2 * TestLedger.INTERVAL_MS,
+                        confirmationDepth,
+                        (confirmationDepth + 1) * TestLedger.INTERVAL_MS,
                         1,
                         List.of(new NetworkFacts.CommitteeFacts(0, 3, operatorKeys)))
                 .writeTo(directory);
@@ -131,6 +135,7 @@ final class TestHistory {
     /** Seals the open batch, completes the history and checks it. */
     CheckReport check() throws IOException, GeneralSecurityException {
         ledger.sealBatch();
+        writeFacts();
         ledger.export(writer);
         writer.close();
         return HistoryChecker.check(directory);

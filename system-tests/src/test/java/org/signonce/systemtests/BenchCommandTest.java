@@ -9,15 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.cli.ExitCode;
 
 /** Runs {@code bench} on a small private cluster. It asserts what happened and what was checked, never how fast. */
 class BenchCommandTest {
+    @SuppressWarnings("InlineFormatString") // The text is too long to inline.
     private static final String WORKLOAD = """
             {
               "topology": {
                 "operators": 3, "committee_size": 3, "threshold": 2, "nodes_per_operator": 1,
-                "ledger_partitions": 1, "watchtowers": 1, "batch_interval_millis": 1000
+                "ledger_partitions": 1, "watchtowers": 1, "batch_interval_millis": %d, "confirmation_depth": %d
               },
               "traffic": {
                 "phases": [{"rate_per_second": 60, "duration_seconds": 6}],
@@ -33,9 +36,12 @@ class BenchCommandTest {
     @TempDir
     Path directory;
 
-    @Test
-    void runsAWorkloadWithAFaultAndLeavesAHistoryThatCheckAccepts() throws IOException {
-        Path workloadFile = Files.writeString(directory.resolve("workload.json"), WORKLOAD);
+    @ParameterizedTest
+    @CsvSource({"1000, 1", "300, 20"})
+    void runsAWorkloadWithAFaultAndLeavesAHistoryThatCheckAccepts(int batchIntervalMillis, int confirmationDepth)
+            throws IOException {
+        Path workloadFile = Files.writeString(
+                directory.resolve("workload.json"), WORKLOAD.formatted(batchIntervalMillis, confirmationDepth));
         Path runDirectory = directory.resolve("run");
 
         JsonNode report = runCommand(

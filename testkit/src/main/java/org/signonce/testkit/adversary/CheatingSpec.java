@@ -1,7 +1,7 @@
 package org.signonce.testkit.adversary;
 
-import static org.signonce.testkit.workload.Parameters.requireRange;
-import static org.signonce.testkit.workload.Parameters.requireRatio;
+import static org.signonce.testkit.workload.RangeChecks.requireRange;
+import static org.signonce.testkit.workload.RangeChecks.requireRatio;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;

@@ -43,27 +43,27 @@ final class CoinPool {
     }
 
     /** Funds large locks that outlast the run. */
-    static CoinPool fundLastingLocks(Cheater cheater, int locksPerOwner) throws InterruptedException {
-        WalletKeys owners = cheater.createOwnerKeys("lasting", LASTING_OWNER_COUNT);
+    static CoinPool fundLastingLocks(Attacker attacker, int locksPerOwner) throws InterruptedException {
+        WalletKeys owners = attacker.createOwnerKeys("lasting", LASTING_OWNER_COUNT);
         return fundLocks(
-                cheater,
+                attacker,
                 new Order(
                         owners,
                         LASTING_OWNER_COUNT,
                         locksPerOwner,
                         LASTING_LOCK_AMOUNT,
-                        fetchLastingFallbackTimeMs(cheater)));
+                        fetchLastingFallbackTimeMs(attacker)));
     }
 
-    static long fetchLastingFallbackTimeMs(Cheater cheater) throws InterruptedException {
-        RunContext context = cheater.getContext();
+    static long fetchLastingFallbackTimeMs(Attacker attacker) throws InterruptedException {
+        RunContext context = attacker.getContext();
         return context.getLedger().fetchTimeMillis()
                 + context.getWorkload().traffic().lockLifetimeMillis();
     }
 
-    static CoinPool fundLocks(Cheater cheater, Order order) throws InterruptedException {
+    static CoinPool fundLocks(Attacker attacker, Order order) throws InterruptedException {
         WalletKeys owners = order.owners();
-        FundedLocks locks = cheater.getContext()
+        FundedLocks locks = attacker.getContext()
                 .getFunder()
                 .fundLocks(order.groupCount() * order.locksPerGroup(), lockIndex -> {
                     int owner = lockIndex / order.locksPerGroup() % owners.getCount();
@@ -74,7 +74,7 @@ final class CoinPool {
         List<SigningKey> ownerKeys = IntStream.range(0, owners.getCount())
                 .mapToObj(owners::deriveSigningKey)
                 .toList();
-        return new CoinPool(cheater.getParameters().networkId(), ownerKeys, locks, order.locksPerGroup());
+        return new CoinPool(attacker.getParameters().networkId(), ownerKeys, locks, order.locksPerGroup());
     }
 
     int getGroupCount() {

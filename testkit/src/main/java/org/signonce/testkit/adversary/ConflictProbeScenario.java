@@ -26,7 +26,7 @@ final class ConflictProbeScenario extends PeriodicScenario {
     private record Round(long timeMs, List<SignedCoins> signed) {}
 
     private final CheatingSpec.Probes spec;
-    private volatile @Nullable Prober prober;
+    private volatile @Nullable ProbeAttack probeAttack;
 
     ConflictProbeScenario(CheatingSpec.Probes spec) {
         super("conflict_probes", spec.ratePerSecond());
@@ -34,9 +34,9 @@ final class ConflictProbeScenario extends PeriodicScenario {
     }
 
     @Override
-    Attack createAttack(Cheater cheater) throws InterruptedException {
-        Prober created = new Prober(cheater, CoinPool.fundLastingLocks(cheater, 1));
-        prober = created;
+    Attack createAttack(Attacker attacker) throws InterruptedException {
+        ProbeAttack created = new ProbeAttack(attacker, CoinPool.fundLastingLocks(attacker, 1));
+        probeAttack = created;
         return created;
     }
 
@@ -48,17 +48,17 @@ final class ConflictProbeScenario extends PeriodicScenario {
     @Override
     public void onFaultHealed(FaultEvent fault) {
         long faultStartMs = System.currentTimeMillis() - (long) (1_000 * (fault.endSeconds() - fault.startSeconds()));
-        Prober running = Objects.requireNonNull(prober);
+        ProbeAttack running = Objects.requireNonNull(probeAttack);
         startRound(() -> running.probeSignedBetween(faultStartMs - FAULT_WINDOW_MS, faultStartMs + FAULT_WINDOW_MS));
     }
 
-    private final class Prober implements Attack {
-        private final Cheater cheater;
+    private final class ProbeAttack implements Attack {
+        private final Attacker attacker;
         private final CoinPool pool;
         private final Deque<Round> rounds = new ArrayDeque<>();
 
-        Prober(Cheater cheater, CoinPool pool) {
-            this.cheater = cheater;
+        ProbeAttack(Attacker attacker, CoinPool pool) {
+            this.attacker = attacker;
             this.pool = pool;
         }
 
@@ -66,13 +66,13 @@ final class ConflictProbeScenario extends PeriodicScenario {
         public void runRound(int attemptCount) throws InterruptedException {
             long timeMs = System.currentTimeMillis();
             List<Coins> coinsList = pool.allocateCoins(attemptCount);
-            List<Ballot> ballots = coinsList.stream()
-                    .map(coins -> cheater.createBallot(coins, cheater.getHonestMask(coins.getCommitteeId())))
+            List<CertificateBuilder> builders = coinsList.stream()
+                    .map(coins -> attacker.createBuilder(coins, attacker.getHonestMask(coins.getCommitteeId())))
                     .toList();
-            cheater.getVoteCollector().collectVotes(ballots);
+            attacker.getVoteCollector().collectVotes(builders);
             List<SignedCoins> signed = IntStream.range(0, attemptCount)
                     .mapToObj(index -> new SignedCoins(
-                            coinsList.get(index), ballots.get(index).getVoterMask()))
+                            coinsList.get(index), builders.get(index).getVoterMask()))
                     .toList();
             retainRound(new Round(timeMs, signed));
             Thread.sleep(spec.delayMillis());
@@ -111,27 +111,27 @@ final class ConflictProbeScenario extends PeriodicScenario {
         }
 
         private void sendProbes(List<SignedCoins> signed) throws InterruptedException {
-            List<Ballot> probes = signed.stream()
-                    .map(original -> cheater.createBallot(drawOverlap(original.coins()), original.voterMask()))
+            List<CertificateBuilder> probes = signed.stream()
+                    .map(original -> attacker.createBuilder(drawOverlap(original.coins()), original.voterMask()))
                     .toList();
-            cheater.getVoteCollector().collectAllAnswers(probes, PROBE_TIMEOUT);
-            for (Ballot probe : probes) {
+            attacker.getVoteCollector().collectAllAnswers(probes, PROBE_TIMEOUT);
+            for (CertificateBuilder probe : probes) {
                 byte[] spend = probe.getPayment().spend().encode();
                 int answeredMask = probe.getVoterMask() | probe.getConflictMask();
                 List<PublicKey> voters = probe.listOperators(probe.getVoterMask());
                 for (PublicKey operator : probe.listOperators(answeredMask)) {
-                    cheater.getHistory()
+                    attacker.getHistory()
                             .recordProbe(
                                     spend, operator.encode(), voters.contains(operator), System.currentTimeMillis());
                 }
-                cheater.addCount("conflict_probes", Integer.bitCount(answeredMask));
-                cheater.addCount("conflict_probes.unanswered", Integer.bitCount(probe.getUnansweredMask()));
+                attacker.addCount("conflict_probes", Integer.bitCount(answeredMask));
+                attacker.addCount("conflict_probes.unanswered", Integer.bitCount(probe.getUnansweredMask()));
             }
         }
 
         /** Returns the same range, its first coin, or a range that shares only its last coin. */
         private Coins drawOverlap(Coins coins) {
-            return switch (cheater.getRandom().nextInt(3)) {
+            return switch (attacker.getRandom().nextInt(3)) {
                 case 0 -> coins;
                 case 1 -> coins.withRange(coins.offset(), 1);
                 default -> coins.withRange(coins.offset() + coins.amount() - 1, coins.amount());

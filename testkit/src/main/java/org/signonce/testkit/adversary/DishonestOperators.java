@@ -15,7 +15,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.testkit.bench.RunContext;
-import org.signonce.testkit.ledger.BlockingLedger;
+import org.signonce.testkit.ledger.BlockingLedgerClient;
 import org.signonce.testkit.scenario.Scenario;
 
 /** Launches the nodes of a workload's dishonest operators with {@link DishonestGuarantorMain}, and posts their bonds. */
@@ -69,7 +69,7 @@ final class DishonestOperators implements Scenario {
 
     private static void postBond(RunContext context, PublicKey operatorKey, long amount)
             throws IOException, InterruptedException {
-        BlockingLedger ledger = context.getLedger();
+        BlockingLedgerClient ledger = context.getLedger();
         SigningKey payerKey = SigningKey.generate(new SecureRandom());
         List<Decision> decisions = ledger.submitOperations(List.of(
                 ledger.signOperation(

@@ -11,10 +11,9 @@ import org.signonce.client.terminal.TapResult;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.SignedOperation;
-import org.signonce.testkit.adversary.CheaterGate.Purchase;
-import org.signonce.testkit.ledger.BlockingLedger;
+import org.signonce.testkit.adversary.TargetTerminal.Purchase;
+import org.signonce.testkit.ledger.BlockingLedgerClient;
 import org.signonce.testkit.load.WalletKeys;
 
 /**
@@ -29,8 +28,8 @@ final class ExpiringGroup {
     private static final int MAX_WITHHELD_CERTIFICATES = 256;
     private static final int RECLAIMS_PER_CALL = 4_096;
 
-    private final Cheater cheater;
-    private final BlockingLedger ledger;
+    private final Attacker attacker;
+    private final BlockingLedgerClient ledger;
     private final NetworkParameters parameters;
     private final long fallbackTimeMs;
     private final long reclaimHeight;
@@ -40,21 +39,21 @@ final class ExpiringGroup {
     private volatile long sealedHeight;
 
     /** Funds the locks; the {@code passiveLockCount} additional ones are only reclaimed. */
-    ExpiringGroup(Cheater cheater, long fallbackTimeMs, int passiveLockCount) throws InterruptedException {
-        this.cheater = cheater;
-        this.ledger = cheater.getContext().getLedger();
-        this.parameters = cheater.getParameters();
+    ExpiringGroup(Attacker attacker, long fallbackTimeMs, int passiveLockCount) throws InterruptedException {
+        this.attacker = attacker;
+        this.ledger = attacker.getContext().getLedger();
+        this.parameters = attacker.getParameters();
         this.fallbackTimeMs = fallbackTimeMs;
         this.reclaimHeight = parameters.getFirstHeightAtOrAfter(fallbackTimeMs);
-        WalletKeys owners = cheater.createOwnerKeys("expiring", ACTIVE_LOCK_COUNT + Math.min(passiveLockCount, 1_024));
+        WalletKeys owners = attacker.createOwnerKeys("expiring", ACTIVE_LOCK_COUNT + Math.min(passiveLockCount, 1_024));
         this.pool = CoinPool.fundLocks(
-                cheater,
+                attacker,
                 new CoinPool.Order(owners, ACTIVE_LOCK_COUNT + passiveLockCount, 1, LOCK_AMOUNT, fallbackTimeMs));
         this.sealedHeight = ledger.fetchSealedHeight();
     }
 
     void runUntilReclaimed() throws InterruptedException {
-        cheater.getContext()
+        attacker.getContext()
                 .runTasks(List.of(
                         this::queueReclaims,
                         this::raceForRanges,
@@ -62,7 +61,7 @@ final class ExpiringGroup {
                         this::showWithheldCertificates));
         ledger.awaitConfirmed(0, reclaimHeight);
         spendReclaimedFunds();
-        cheater.addCount("fallback.expired_locks", pool.getGroupCount());
+        attacker.addCount("fallback.expired_locks", pool.getGroupCount());
     }
 
     private Coins allocateCoins() {
@@ -87,7 +86,7 @@ final class ExpiringGroup {
             boolean isQueuedInAdvance = ledger.fetchSealedHeight() + 2 <= reclaimHeight;
             for (int index = 0; index < reclaims.size(); index++) {
                 SignedOperation reclaim = reclaims.get(index);
-                cheater.getHistory()
+                attacker.getHistory()
                         .recordReclaimReceipt(
                                 reclaim.signer().encode(),
                                 ((Operation.Reclaim) reclaim.operation())
@@ -102,15 +101,15 @@ final class ExpiringGroup {
 
     /** Gives each guarantor its own spend of one range of each lock, so that none can reach a quorum. */
     private void raceForRanges() throws InterruptedException {
-        List<Ballot> ballots = new ArrayList<>();
+        List<CertificateBuilder> builders = new ArrayList<>();
         for (int index = 0; index < ACTIVE_LOCK_COUNT; index++) {
             Coins coins = allocateCoins();
-            for (int mask = cheater.getHonestMask(coins.getCommitteeId()); mask != 0; mask &= mask - 1) {
-                ballots.add(cheater.createBallot(coins, Integer.lowestOneBit(mask)));
+            for (int mask = attacker.getHonestMask(coins.getCommitteeId()); mask != 0; mask &= mask - 1) {
+                builders.add(attacker.createBuilder(coins, Integer.lowestOneBit(mask)));
             }
         }
-        cheater.getVoteCollector().collectVotes(ballots);
-        cheater.addCount("fallback.stranded_ranges", ACTIVE_LOCK_COUNT);
+        attacker.getVoteCollector().collectVotes(builders);
+        attacker.addCount("fallback.stranded_ranges", ACTIVE_LOCK_COUNT);
     }
 
     /** Runs on wall time, so it goes on while the ledger stalls. */
@@ -118,10 +117,10 @@ final class ExpiringGroup {
         while (sealedHeight <= reclaimHeight) {
             boolean isInsideMargin =
                     parameters.getBatchTimeMillis(sealedHeight) + parameters.acceptMarginMillis() >= fallbackTimeMs;
-            Purchase purchase = cheater.getGate().beginPurchase(allocateCoins());
+            Purchase purchase = attacker.getTerminal().beginPurchase(allocateCoins());
             TapResult result =
-                    cheater.getGate().runTap(purchase, isInsideMargin ? SenderKind.INVALID : SenderKind.CHEATING);
-            cheater.addCount(
+                    attacker.getTerminal().runTap(purchase, isInsideMargin ? SenderKind.INVALID : SenderKind.CHEATING);
+            attacker.addCount(
                     "fallback.tap.%s_margin.%s"
                             .formatted(
                                     isInsideMargin ? "inside" : "before",
@@ -133,33 +132,35 @@ final class ExpiringGroup {
 
     private void showWithheldCertificates() throws InterruptedException {
         long batchCount = Math.clamp(reclaimHeight + 2 - sealedHeight, 1, MAX_WITHHELD_CERTIFICATES);
-        List<Ballot> ballots = LongStream.range(0, batchCount)
-                .mapToObj(_ -> cheater.createResponsiveBallot(cheater.getGate().signPayment(allocateCoins())))
+        List<CertificateBuilder> builders = LongStream.range(0, batchCount)
+                .mapToObj(_ ->
+                        attacker.createResponsiveBuilder(attacker.getTerminal().signPayment(allocateCoins())))
                 .toList();
-        cheater.getVoteCollector().collectVotes(ballots);
-        for (int index = 0; index < ballots.size(); index++) {
-            long height = reclaimHeight + 2 - ballots.size() + index;
+        attacker.getVoteCollector().collectVotes(builders);
+        for (int index = 0; index < builders.size(); index++) {
+            long height = reclaimHeight + 2 - builders.size() + index;
             if (height > sealedHeight) {
-                ledger.<PartitionStatus>runCall((client, callback) -> client.awaitSealed(0, height, callback));
+                ledger.awaitSealed(0, height);
                 sealedHeight = height;
             }
             // Half of them arrive at the end of the batch, where they race with its seal.
-            Thread.sleep(cheater.getRandom().nextBoolean() ? 0 : parameters.batchIntervalMillis() * 9 / 10);
-            if (ballots.get(index).hasQuorum()) {
-                cheater.submitToLedger(List.of(ballots.get(index)));
+            Thread.sleep(attacker.getRandom().nextBoolean() ? 0 : parameters.batchIntervalMillis() * 9 / 10);
+            if (builders.get(index).hasQuorum()) {
+                attacker.submitToLedger(List.of(builders.get(index)));
             }
         }
     }
 
     /** Moves an amount that only the reclaim can have put in each owner's account. */
     private void spendReclaimedFunds() throws InterruptedException {
-        var transfer = new Operation.Transfer(cheater.getGate().getCredential().merchant(), LOCK_AMOUNT / 2);
+        var transfer =
+                new Operation.Transfer(attacker.getTerminal().getCredential().merchant(), LOCK_AMOUNT / 2);
         List<SignedOperation> transfers = IntStream.range(0, ACTIVE_LOCK_COUNT)
                 .mapToObj(index ->
                         ledger.signOperation(transfer, pool.getCoins(index, 0).ownerKey()))
                 .toList();
         for (Decision decision : ledger.submitOperations(transfers)) {
-            cheater.addCount(
+            attacker.addCount(
                     "fallback.reclaimed_funds." + (decision.outcome().isRefusal() ? "unavailable" : "spent"), 1);
         }
     }

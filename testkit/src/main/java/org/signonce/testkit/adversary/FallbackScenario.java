@@ -16,21 +16,21 @@ final class FallbackScenario extends PeriodicScenario {
     }
 
     @Override
-    Attack createAttack(Cheater cheater) {
-        NetworkParameters parameters = cheater.getParameters();
+    Attack createAttack(Attacker attacker) {
+        NetworkParameters parameters = attacker.getParameters();
         long marginMs = parameters.acceptMarginMillis() <= MAX_AWAITED_MARGIN_MS ? parameters.acceptMarginMillis() : 0;
         long lifetimeMs =
                 marginMs + (spec.leadBatches() + parameters.confirmationDepth()) * parameters.batchIntervalMillis();
         AtomicInteger massExpiryLockCount =
-                new AtomicInteger(cheater.getContext().getShare().divideCount(spec.massExpiryLockCount()));
+                new AtomicInteger(attacker.getContext().getShare().divideCount(spec.massExpiryLockCount()));
         return attemptCount -> {
             for (int attempt = 0; attempt < attemptCount; attempt++) {
                 // Half of the fallback times coincide with a batch time, and the others lie just before or after one.
-                long jitterMs = cheater.getRandom().nextBoolean()
+                long jitterMs = attacker.getRandom().nextBoolean()
                         ? 0
-                        : cheater.getRandom().nextBoolean() ? 1 : -1;
-                long fallbackTimeMs = cheater.getContext().getLedger().fetchTimeMillis() + lifetimeMs + jitterMs;
-                new ExpiringGroup(cheater, fallbackTimeMs, massExpiryLockCount.getAndSet(0)).runUntilReclaimed();
+                        : attacker.getRandom().nextBoolean() ? 1 : -1;
+                long fallbackTimeMs = attacker.getContext().getLedger().fetchTimeMillis() + lifetimeMs + jitterMs;
+                new ExpiringGroup(attacker, fallbackTimeMs, massExpiryLockCount.getAndSet(0)).runUntilReclaimed();
             }
         };
     }

@@ -53,21 +53,21 @@ final class InvalidSpendScenario extends PeriodicScenario {
     }
 
     @Override
-    Attack createAttack(Cheater cheater) throws InterruptedException {
-        return new Forger(cheater, CoinPool.fundLastingLocks(cheater, 1));
+    Attack createAttack(Attacker attacker) throws InterruptedException {
+        return new ForgeryAttack(attacker, CoinPool.fundLastingLocks(attacker, 1));
     }
 
-    private static final class Forger implements Attack {
-        private final Cheater cheater;
+    private static final class ForgeryAttack implements Attack {
+        private final Attacker attacker;
         private final CoinPool pool;
-        private final CheaterGate gate;
-        private final SigningKey strangerKey = SigningKey.generate(new SecureRandom());
+        private final TargetTerminal terminal;
+        private final SigningKey foreignKey = SigningKey.generate(new SecureRandom());
         private final AtomicLong attemptIndex = new AtomicLong();
 
-        Forger(Cheater cheater, CoinPool pool) {
-            this.cheater = cheater;
+        ForgeryAttack(Attacker attacker, CoinPool pool) {
+            this.attacker = attacker;
             this.pool = pool;
-            this.gate = cheater.getGate();
+            this.terminal = attacker.getTerminal();
         }
 
         @Override
@@ -78,18 +78,18 @@ final class InvalidSpendScenario extends PeriodicScenario {
                 long half = coins.amount() / 2;
                 Coins validCoins = coins.withRange(coins.offset() + half, half);
                 sendFlaw(flaw, validCoins, coins.withRange(coins.offset(), half));
-                cheater.addCount("invalid_spends", 1);
-                cheater.payFollowUp(validCoins);
+                attacker.addCount("invalid_spends", 1);
+                attacker.payFollowUp(validCoins);
             }
         }
 
         private void sendFlaw(Flaw flaw, Coins coins, Coins spareCoins) throws InterruptedException {
-            Payment valid = gate.signPayment(coins);
+            Payment valid = terminal.signPayment(coins);
             ProvenLock proven = coins.locks().getFirst();
             Lock lock = proven.lock();
             switch (flaw) {
                 case FORGED_SIGNATURE ->
-                    sendEverywhere(flaw, new Payment(valid.spend().sign(strangerKey), valid.locks()));
+                    sendEverywhere(flaw, new Payment(valid.spend().sign(foreignKey), valid.locks()));
                 case INFLATED_LOCK ->
                     sendEverywhere(
                             flaw,
@@ -98,14 +98,14 @@ final class InvalidSpendScenario extends PeriodicScenario {
                 case FOREIGN_LOCK ->
                     sendEverywhere(
                             flaw,
-                            new Coins(coins.networkId(), strangerKey, coins.locks(), coins.offset(), coins.amount()));
+                            new Coins(coins.networkId(), foreignKey, coins.locks(), coins.offset(), coins.amount()));
                 case RANGE_OUT_OF_BOUNDS -> sendEverywhere(flaw, coins.withRange(lock.amount() - 1, 2));
                 case UNSIGNED_HEADER -> sendEverywhere(flaw, coins.withLocks(List.of(forgeLock(proven))));
                 case WRONG_PAYEE ->
                     sendToGateway(
                             flaw,
                             coins.signPayment(
-                                    new Payee.Account(strangerKey.getPublicKey()),
+                                    new Payee.Account(foreignKey.getPublicKey()),
                                     valid.spend().paymentId()),
                             coins.amount());
                 case WRONG_AMOUNT -> sendToGateway(flaw, valid, coins.amount() + 1);
@@ -116,9 +116,9 @@ final class InvalidSpendScenario extends PeriodicScenario {
 
         /** Returns a lock that no batch created, with a correct path to a header that the ledger did not sign. */
         private ProvenLock forgeLock(ProvenLock genuine) {
-            NetworkId networkId = cheater.getParameters().networkId();
+            NetworkId networkId = attacker.getParameters().networkId();
             Lock lock =
-                    new Lock(genuine.lock().terms(), genuine.lock().amount(), Hash.createRandom(cheater.getRandom()));
+                    new Lock(genuine.lock().terms(), genuine.lock().amount(), Hash.createRandom(attacker.getRandom()));
             MerkleTree tree = MerkleTree.build(networkId, List.of(lock.computeId(networkId)));
             SignedHeader signed = genuine.proof().header();
             BatchHeader header = signed.header();
@@ -130,37 +130,38 @@ final class InvalidSpendScenario extends PeriodicScenario {
         }
 
         private void sendEverywhere(Flaw flaw, Coins coins) throws InterruptedException {
-            sendEverywhere(flaw, gate.signPayment(coins));
+            sendEverywhere(flaw, terminal.signPayment(coins));
         }
 
         private void sendEverywhere(Flaw flaw, Payment payment) throws InterruptedException {
             int committeeId = payment.spend().committeeId();
-            Ballot ballot = new Ballot(payment, cheater.getCommittee(committeeId), cheater.getHonestMask(committeeId));
-            cheater.getVoteCollector().collectVotes(List.of(ballot));
-            recordAnswer(flaw, "a guarantor", ballot.getVoterMask() != 0);
+            CertificateBuilder builder = new CertificateBuilder(
+                    payment, attacker.getCommittee(committeeId), attacker.getHonestMask(committeeId));
+            attacker.getVoteCollector().collectVotes(List.of(builder));
+            recordAnswer(flaw, "a guarantor", builder.getVoterMask() != 0);
             sendToGateway(flaw, payment, payment.spend().amount());
         }
 
         private void sendToGateway(Flaw flaw, Payment payment, long price) throws InterruptedException {
-            PaymentOutcome outcome = Cheater.awaitResult(
-                    gate.sendToGateway(gate.createRequest(gate.getCredential(), payment, price), 0));
+            PaymentOutcome outcome = Attacker.awaitResult(
+                    terminal.sendToGateway(terminal.createRequest(terminal.getCredential(), payment, price), 0));
             recordAnswer(flaw, "a gateway", outcome.isAccepted());
         }
 
         /** Pads k - 1 votes with a repeated vote, a non-member's vote and a vote with a forged signature. */
         private void submitPaddedCertificate(Coins coins) throws InterruptedException {
-            Ballot ballot = collectHonestVotes(coins);
-            int threshold = ballot.getCommittee().threshold();
-            List<Vote> genuine = ballot.toCertificate().votes();
+            CertificateBuilder builder = collectHonestVotes(coins);
+            int threshold = builder.getCommittee().threshold();
+            List<Vote> genuine = builder.toCertificate().votes();
             if (genuine.size() < threshold || threshold < 2) {
                 return;
             }
             List<Vote> votes = new ArrayList<>(genuine.subList(0, threshold - 1));
             votes.add(genuine.getFirst());
-            votes.add(Vote.sign(coins.networkId(), ballot.getPayment().id(), strangerKey));
-            votes.add(forgeVote(ballot.getPayment().spend(), genuine.getLast().operator()));
-            var certificate = new Certificate(ballot.getPayment().signedSpend(), votes);
-            List<Decision> decisions = cheater.getContext()
+            votes.add(Vote.sign(coins.networkId(), builder.getPayment().id(), foreignKey));
+            votes.add(forgeVote(builder.getPayment().spend(), genuine.getLast().operator()));
+            var certificate = new Certificate(builder.getPayment().signedSpend(), votes);
+            List<Decision> decisions = attacker.getContext()
                     .getLedger()
                     .runCall((ledger, callback) -> ledger.submitCertificates(List.of(certificate), callback));
             recordAnswer(
@@ -171,19 +172,19 @@ final class InvalidSpendScenario extends PeriodicScenario {
 
         /** Accuses an honest operator with one genuine vote and a forged one, and with one genuine vote twice. */
         private void submitForgedEvidence(Coins coins) throws InterruptedException {
-            Ballot ballot = collectHonestVotes(coins);
-            if (ballot.getVoterMask() == 0) {
+            CertificateBuilder builder = collectHonestVotes(coins);
+            if (builder.getVoterMask() == 0) {
                 return;
             }
-            Spend spend = ballot.getPayment().spend();
-            Vote genuine = ballot.toCertificate().votes().getFirst();
-            Spend conflicting = gate.signPayment(coins).spend();
+            Spend spend = builder.getPayment().spend();
+            Vote genuine = builder.toCertificate().votes().getFirst();
+            Spend conflicting = terminal.signPayment(coins).spend();
             var watchtowers = new WatchtowerClient(
-                    cheater.getEnvironment(), cheater.getContext().getDirectory());
+                    attacker.getEnvironment(), attacker.getContext().getDirectory());
             for (Evidence evidence : List.of(
                     new Evidence(spend, genuine, conflicting, forgeVote(conflicting, genuine.operator())),
                     new Evidence(spend, genuine, spend, genuine))) {
-                CallResult<Decision> result = Cheater.awaitResult(cheater.getContext()
+                CallResult<Decision> result = Attacker.awaitResult(attacker.getContext()
                         .getLedger()
                         .startCall((ledger, callback) -> ledger.submitEvidence(evidence, callback)));
                 recordAnswer(
@@ -193,27 +194,27 @@ final class InvalidSpendScenario extends PeriodicScenario {
                                 && !success.value().outcome().isRefusal());
                 for (Endpoint watchtower :
                         watchtowers.listWatchtowers().stream().limit(2).toList()) {
-                    CallResult<Empty> answer = Cheater.awaitResult(cheater.getEnvironment()
+                    CallResult<Empty> answer = Attacker.awaitResult(attacker.getEnvironment()
                             .submit(callback -> watchtowers.submitEvidence(watchtower, evidence, callback)));
                     recordAnswer(Flaw.FORGED_EVIDENCE, "a watchtower", answer instanceof CallResult.Success<Empty>);
                 }
             }
         }
 
-        private Ballot collectHonestVotes(Coins coins) throws InterruptedException {
-            Ballot ballot = cheater.createBallot(coins, cheater.getHonestMask(coins.getCommitteeId()));
-            cheater.getVoteCollector().collectVotes(List.of(ballot));
-            return ballot;
+        private CertificateBuilder collectHonestVotes(Coins coins) throws InterruptedException {
+            CertificateBuilder builder = attacker.createBuilder(coins, attacker.getHonestMask(coins.getCommitteeId()));
+            attacker.getVoteCollector().collectVotes(List.of(builder));
+            return builder;
         }
 
         private Vote forgeVote(Spend spend, PublicKey operator) {
-            SignedRoot root = Vote.sign(cheater.getParameters().networkId(), spend.id(), strangerKey)
+            SignedRoot root = Vote.sign(attacker.getParameters().networkId(), spend.id(), foreignKey)
                     .root();
             return new SignedRoot(operator, root.tree(), root.signature()).getVote(0);
         }
 
         private void recordAnswer(Flaw flaw, String recipient, boolean isAccepted) {
-            cheater.getHistory()
+            attacker.getHistory()
                     .recordInvalidRequest(flaw.name().toLowerCase(Locale.ROOT) + " at " + recipient, isAccepted);
         }
     }

@@ -1,6 +1,6 @@
 package org.signonce.testkit.adversary;
 
-import static org.signonce.testkit.workload.Parameters.requireRange;
+import static org.signonce.testkit.workload.RangeChecks.requireRange;
 
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.directory.NetworkDirectory;

@@ -16,7 +16,8 @@ import org.signonce.testkit.scenario.Scenario;
  */
 abstract class PeriodicScenario implements Scenario {
     private static final long TICK_MS = 20;
-    private static final int MAX_OPEN_ROUNDS = 5_000;
+    private static final int MAX_OPEN_ROUNDS = 50_000;
+    private static final long ROUND_TIMEOUT_MILLIS = 600_000;
 
     /** The work of one scenario, created when the cluster is running. */
     interface Attack {
@@ -31,7 +32,7 @@ abstract class PeriodicScenario implements Scenario {
     private final ExecutorService roundThreads = Executors.newVirtualThreadPerTaskExecutor();
     private final Semaphore roundPermits = new Semaphore(MAX_OPEN_ROUNDS);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private @Nullable Cheater cheater;
+    private @Nullable Attacker attacker;
     private @Nullable Attack attack;
     private RunContext.@Nullable RunningTask ticker;
     private volatile boolean isStopping;
@@ -41,7 +42,7 @@ abstract class PeriodicScenario implements Scenario {
         this.ratePerSecond = ratePerSecond;
     }
 
-    abstract Attack createAttack(Cheater cheater) throws InterruptedException;
+    abstract Attack createAttack(Attacker attacker) throws InterruptedException;
 
     /** Returns whether attempts also run, uncounted, during the warm-up. */
     boolean runsDuringWarmup() {
@@ -54,8 +55,8 @@ abstract class PeriodicScenario implements Scenario {
 
     @Override
     public final void prepare(RunContext context) throws InterruptedException {
-        Cheater created = new Cheater(context, name);
-        cheater = created;
+        Attacker created = new Attacker(context, name);
+        attacker = created;
         attack = createAttack(created);
         context.startTask(failure::get);
     }
@@ -69,7 +70,7 @@ abstract class PeriodicScenario implements Scenario {
 
     @Override
     public final void start() {
-        Objects.requireNonNull(cheater).beginMeasuring();
+        Objects.requireNonNull(attacker).beginMeasuring();
         if (!runsDuringWarmup()) {
             startTicker();
         }
@@ -80,17 +81,20 @@ abstract class PeriodicScenario implements Scenario {
         isStopping = true;
         Objects.requireNonNull(ticker).await();
         roundThreads.shutdown();
-        if (!roundThreads.awaitTermination(10, TimeUnit.MINUTES)) {
-            throw new IllegalStateException("the rounds of " + name + " did not end within 10 minutes");
+        // A round may wait for two confirmations in sequence: of its funding, and of its reclaim.
+        long timeoutMillis = ROUND_TIMEOUT_MILLIS
+                + 2 * Objects.requireNonNull(attacker).getParameters().getSettlementMarginMillis();
+        if (!roundThreads.awaitTermination(timeoutMillis, TimeUnit.MILLISECONDS)) {
+            throw new IllegalStateException("the rounds of %s did not end within %d ms".formatted(name, timeoutMillis));
         }
         Objects.requireNonNull(attack).finishAttack();
-        Objects.requireNonNull(cheater).getGate().awaitReversals();
+        Objects.requireNonNull(attacker).getTerminal().awaitReversals();
     }
 
     /** Runs {@code task} like a round: {@link #stop} waits for it, and its failure fails the run. */
     final void startRound(RunContext.Task task) {
         if (isStopping || !roundPermits.tryAcquire()) {
-            Objects.requireNonNull(cheater).addCount("skipped_cheating_rounds", isStopping ? 0 : 1);
+            Objects.requireNonNull(attacker).addCount("skipped_cheating_rounds", isStopping ? 0 : 1);
             return;
         }
         roundThreads.execute(() -> {
@@ -105,7 +109,7 @@ abstract class PeriodicScenario implements Scenario {
     }
 
     private void startTicker() {
-        RunContext context = Objects.requireNonNull(cheater).getContext();
+        RunContext context = Objects.requireNonNull(attacker).getContext();
         Attack running = Objects.requireNonNull(attack);
         double attemptsPerNano = ratePerSecond / context.getShare().count() / 1e9;
         ticker = context.startTask(() -> {

@@ -17,7 +17,7 @@ import org.signonce.checker.history.SenderKind;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.testkit.adversary.CheaterGate.Purchase;
+import org.signonce.testkit.adversary.TargetTerminal.Purchase;
 import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.workload.TrafficSpec;
 
@@ -47,94 +47,94 @@ final class RaceScenario extends PeriodicScenario {
     }
 
     @Override
-    Attack createAttack(Cheater cheater) throws InterruptedException {
-        RunContext context = cheater.getContext();
+    Attack createAttack(Attacker attacker) throws InterruptedException {
+        RunContext context = attacker.getContext();
         TrafficSpec traffic = context.getWorkload().traffic();
         double raceCount = spec.ratePerSecond() * (traffic.warmupSeconds() + traffic.sumDurationSeconds() + 1);
         var wholeLockOrder = new CoinPool.Order(
-                cheater.createOwnerKeys("whole", 1_024),
+                attacker.createOwnerKeys("whole", 1_024),
                 1
                         + (int) (raceCount
                                 * spec.wholeLockRatio()
                                 / context.getShare().count()),
                 1,
                 CoinPool.RANGE_AMOUNT,
-                CoinPool.fetchLastingFallbackTimeMs(cheater));
+                CoinPool.fetchLastingFallbackTimeMs(attacker));
         // Both fundings wait for the same batch.
         var wholeLocks = new CompletableFuture<CoinPool>();
         RunContext.RunningTask funding =
-                context.startTask(() -> wholeLocks.complete(CoinPool.fundLocks(cheater, wholeLockOrder)));
-        CoinPool ranges = CoinPool.fundLastingLocks(cheater, LOCKS_PER_OWNER);
+                context.startTask(() -> wholeLocks.complete(CoinPool.fundLocks(attacker, wholeLockOrder)));
+        CoinPool ranges = CoinPool.fundLastingLocks(attacker, LOCKS_PER_OWNER);
         funding.await();
-        return new Racer(cheater, ranges, Cheater.awaitResult(wholeLocks));
+        return new RaceAttack(attacker, ranges, Attacker.awaitResult(wholeLocks));
     }
 
-    private final class Racer implements Attack {
-        private final Cheater cheater;
+    private final class RaceAttack implements Attack {
+        private final Attacker attacker;
         private final CoinPool ranges;
         private final CoinPool wholeLocks;
         private final RandomGenerator random;
         private final Histogram refusalLatenciesMs = new SynchronizedHistogram(3);
 
-        Racer(Cheater cheater, CoinPool ranges, CoinPool wholeLocks) {
-            this.cheater = cheater;
+        RaceAttack(Attacker attacker, CoinPool ranges, CoinPool wholeLocks) {
+            this.attacker = attacker;
             this.ranges = ranges;
             this.wholeLocks = wholeLocks;
-            this.random = cheater.getRandom();
+            this.random = attacker.getRandom();
         }
 
         @Override
         public void runRound(int attemptCount) throws InterruptedException {
             List<Race> races =
                     Stream.generate(this::drawRace).limit(attemptCount).toList();
-            Iterator<Purchase> purchases = cheater.getGate()
+            Iterator<Purchase> purchases = attacker.getTerminal()
                     .beginPurchases(races.stream()
                             .flatMap(race -> race.contenders().stream())
                             .toList())
                     .iterator();
-            List<Ballot> ballots = new ArrayList<>();
+            List<CertificateBuilder> builders = new ArrayList<>();
             List<Purchase> tapped = new ArrayList<>();
             for (Race race : races) {
                 List<Purchase> contenders =
                         race.contenders().stream().map(_ -> purchases.next()).toList();
-                ballots.addAll(createBallots(race.split(), contenders));
+                builders.addAll(createBuilders(race.split(), contenders));
                 tapped.addAll(
                         race.split().isEmpty()
                                 ? contenders
                                 : List.of(contenders.get(random.nextInt(contenders.size()))));
             }
-            cheater.getVoteCollector().collectVotes(ballots);
+            attacker.getVoteCollector().collectVotes(builders);
             runTaps(tapped);
-            cheater.addCount("races", attemptCount);
+            attacker.addCount("races", attemptCount);
             for (Race race : races) {
                 if (race.nextCoins() != null && random.nextDouble() < spec.followUpRatio()) {
-                    cheater.payFollowUp(race.nextCoins());
+                    attacker.payFollowUp(race.nextCoins());
                 }
             }
         }
 
         @Override
         public void finishAttack() {
-            cheater.addCount("max_race_refusal_p99_ms", refusalLatenciesMs.getValueAtPercentile(99));
+            attacker.addCount("max_race_refusal_p99_ms", refusalLatenciesMs.getValueAtPercentile(99));
         }
 
         private Race drawRace() {
             List<Integer> split = spec.splits().get(random.nextInt(spec.splits().size()));
             int contenderCount = Math.max(2, split.size());
-            cheater.addCount(
+            attacker.addCount(
                     "races.split."
                             + (split.isEmpty()
                                     ? "gates"
                                     : split.stream().map(String::valueOf).collect(Collectors.joining("_"))),
                     1);
             if (random.nextDouble() < spec.wholeLockRatio() && wholeLocks.hasUnusedGroup()) {
-                cheater.addCount("races.whole_lock", 1);
+                attacker.addCount("races.whole_lock", 1);
                 return new Race(split, Collections.nCopies(contenderCount, wholeLocks.allocateCoins()), null);
             }
             Coins coins = ranges.allocateCoins();
             List<ProvenLock> locks = coins.locks();
             boolean isMultiInput = random.nextDouble() < spec.multiInputRatio();
-            cheater.addCount("races.multi_input", isMultiInput ? 1 : 0);
+            attacker.addCount("races.multi_input", isMultiInput ? 1 : 0);
             // All contenders overlap in the first lock, each with its own offset and, if multi-input, a second lock.
             List<Coins> contenders = IntStream.range(0, contenderCount)
                     .mapToObj(index -> coins.withRange(coins.offset() + index, coins.amount())
@@ -150,39 +150,39 @@ final class RaceScenario extends PeriodicScenario {
                     contenders.getFirst().withRange(racedEnd, coins.offset() + CoinPool.RANGE_STRIDE - racedEnd));
         }
 
-        /** Deals the members out from a random one on. A committee that is smaller than the split leaves some without. */
-        private List<Ballot> createBallots(List<Integer> split, List<Purchase> contenders) {
-            Committee committee =
-                    cheater.getCommittee(contenders.getFirst().payment().spend().committeeId());
-            int responsiveMask = cheater.getResponsiveMask(committee.id());
+        /** Assigns consecutive members, starting at a random one. A committee that is smaller than the split leaves some without. */
+        private List<CertificateBuilder> createBuilders(List<Integer> split, List<Purchase> contenders) {
+            Committee committee = attacker.getCommittee(
+                    contenders.getFirst().payment().spend().committeeId());
+            int responsiveMask = attacker.getResponsiveMask(committee.id());
             int firstMember = random.nextInt(committee.size());
-            int dealtCount = 0;
-            List<Ballot> ballots = new ArrayList<>();
+            int assignedCount = 0;
+            List<CertificateBuilder> builders = new ArrayList<>();
             for (int index = 0; index < split.size(); index++) {
                 int mask = 0;
-                for (int count = 0; count < split.get(index) && dealtCount < committee.size(); count++) {
-                    mask |= 1 << ((firstMember + dealtCount++) % committee.size());
+                for (int count = 0; count < split.get(index) && assignedCount < committee.size(); count++) {
+                    mask |= 1 << ((firstMember + assignedCount++) % committee.size());
                 }
-                ballots.add(new Ballot(contenders.get(index).payment(), committee, mask & responsiveMask));
+                builders.add(new CertificateBuilder(contenders.get(index).payment(), committee, mask & responsiveMask));
             }
-            return ballots;
+            return builders;
         }
 
         private void runTaps(List<Purchase> purchases) throws InterruptedException {
             long startNanos = System.nanoTime();
             List<CompletableFuture<Void>> results = purchases.stream()
-                    .map(purchase -> cheater.getGate()
+                    .map(purchase -> attacker.getTerminal()
                             .submitTap(purchase, SenderKind.CHEATING)
                             .thenAccept(result -> {
-                                cheater.addCount(
+                                attacker.addCount(
                                         "races.tap." + result.status().name().toLowerCase(Locale.ROOT), 1);
-                                if (result.refusal() == RefusalCode.CONFLICT && cheater.isMeasuring()) {
+                                if (result.refusal() == RefusalCode.CONFLICT && attacker.isMeasuring()) {
                                     refusalLatenciesMs.recordValue((System.nanoTime() - startNanos) / 1_000_000);
                                 }
                             }))
                     .toList();
             for (CompletableFuture<Void> result : results) {
-                Cheater.awaitResult(result);
+                Attacker.awaitResult(result);
             }
         }
     }

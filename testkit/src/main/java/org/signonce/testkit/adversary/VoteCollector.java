@@ -19,7 +19,8 @@ import org.signonce.runtime.production.ProductionEnvironment;
 final class VoteCollector {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    private record Request(PublicKey operator, List<Ballot> ballots, CompletableFuture<List<VoteOutcome>> outcomes) {}
+    private record Request(
+            PublicKey operator, List<CertificateBuilder> builders, CompletableFuture<List<VoteOutcome>> outcomes) {}
 
     private final ProductionEnvironment environment;
     private final HistoryWriter history;
@@ -31,48 +32,49 @@ final class VoteCollector {
         this.client = environment.callOnLoop(() -> new GuarantorClient(environment, directory));
     }
 
-    /** Asks the unanswered members of all ballots at the same time, once, and waits for the answers. */
-    void collectVotes(List<Ballot> ballots) throws InterruptedException {
-        Map<PublicKey, List<Ballot>> ballotsByOperator = new LinkedHashMap<>();
-        for (Ballot ballot : ballots) {
-            for (PublicKey operator : ballot.listOperators(ballot.getUnansweredMask())) {
-                ballotsByOperator
+    /** Asks the unanswered members of all builders at the same time, once, and waits for the answers. */
+    void collectVotes(List<CertificateBuilder> builders) throws InterruptedException {
+        Map<PublicKey, List<CertificateBuilder>> buildersByOperator = new LinkedHashMap<>();
+        for (CertificateBuilder builder : builders) {
+            for (PublicKey operator : builder.listOperators(builder.getUnansweredMask())) {
+                buildersByOperator
                         .computeIfAbsent(operator, _ -> new ArrayList<>())
-                        .add(ballot);
+                        .add(builder);
             }
         }
         List<Request> requests = new ArrayList<>();
-        ballotsByOperator.forEach(
+        buildersByOperator.forEach(
                 (operator, asked) -> requests.add(new Request(operator, asked, requestVotes(operator, asked))));
         for (Request request : requests) {
-            for (VoteOutcome outcome : Cheater.awaitResult(request.outcomes())) {
-                Ballot ballot = request.ballots().get(outcome.index());
+            for (VoteOutcome outcome : Attacker.awaitResult(request.outcomes())) {
+                CertificateBuilder builder = request.builders().get(outcome.index());
                 if (outcome instanceof VoteOutcome.Voted voted && voted.vote().verify()) {
-                    ballot.addVote(voted.vote());
+                    builder.addVote(voted.vote());
                     history.recordVote(
-                            ballot.getPayment().spend().encode(),
+                            builder.getPayment().spend().encode(),
                             request.operator().encode(),
                             System.currentTimeMillis());
                 } else if (outcome instanceof VoteOutcome.Refused refused && refused.code() == RefusalCode.CONFLICT) {
-                    ballot.addConflict(request.operator());
+                    builder.addConflict(request.operator());
                 }
             }
         }
     }
 
     /** Repeats {@link #collectVotes} until every member has answered or {@code timeout} has passed. */
-    void collectAllAnswers(List<Ballot> ballots, Duration timeout) throws InterruptedException {
+    void collectAllAnswers(List<CertificateBuilder> builders, Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        collectVotes(ballots);
-        while (ballots.stream().anyMatch(ballot -> ballot.getUnansweredMask() != 0)
+        collectVotes(builders);
+        while (builders.stream().anyMatch(builder -> builder.getUnansweredMask() != 0)
                 && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(500);
-            collectVotes(ballots);
+            collectVotes(builders);
         }
     }
 
-    private CompletableFuture<List<VoteOutcome>> requestVotes(PublicKey operator, List<Ballot> ballots) {
-        List<Payment> payments = ballots.stream().map(Ballot::getPayment).toList();
+    private CompletableFuture<List<VoteOutcome>> requestVotes(PublicKey operator, List<CertificateBuilder> builders) {
+        List<Payment> payments =
+                builders.stream().map(CertificateBuilder::getPayment).toList();
         List<VoteOutcome> collected = new ArrayList<>();
         return environment.submit(onComplete -> client.requestVotes(operator, payments, TIMEOUT, outcomes -> {
             collected.addAll(outcomes);

@@ -1,7 +1,7 @@
 package org.signonce.testkit.adversary;
 
 import java.util.List;
-import org.signonce.testkit.adversary.CheaterGate.Purchase;
+import org.signonce.testkit.adversary.TargetTerminal.Purchase;
 
 /**
  * An owner collects a certificate itself and shows it to the ledger late. For every second one it also aborts a tap
@@ -16,37 +16,37 @@ final class WithholdingScenario extends PeriodicScenario {
     }
 
     @Override
-    Attack createAttack(Cheater cheater) throws InterruptedException {
-        CoinPool pool = CoinPool.fundLastingLocks(cheater, 1);
+    Attack createAttack(Attacker attacker) throws InterruptedException {
+        CoinPool pool = CoinPool.fundLastingLocks(attacker, 1);
         return attemptCount ->
-                withholdCertificates(cheater, cheater.getGate().beginPurchases(pool.allocateCoins(attemptCount)));
+                withholdCertificates(attacker, attacker.getTerminal().beginPurchases(pool.allocateCoins(attemptCount)));
     }
 
-    private void withholdCertificates(Cheater cheater, List<Purchase> purchases) throws InterruptedException {
-        List<Ballot> ballots = purchases.stream()
-                .map(purchase -> cheater.createResponsiveBallot(purchase.payment()))
+    private void withholdCertificates(Attacker attacker, List<Purchase> purchases) throws InterruptedException {
+        List<CertificateBuilder> builders = purchases.stream()
+                .map(purchase -> attacker.createResponsiveBuilder(purchase.payment()))
                 .toList();
-        cheater.getVoteCollector().collectVotes(ballots);
+        attacker.getVoteCollector().collectVotes(builders);
         List<Purchase> aborted = purchases.stream()
-                .filter(_ -> cheater.getRandom().nextBoolean())
+                .filter(_ -> attacker.getRandom().nextBoolean())
                 .toList();
-        boolean isReversalFirst = cheater.getRandom().nextBoolean();
+        boolean isReversalFirst = attacker.getRandom().nextBoolean();
         if (isReversalFirst) {
-            abortTaps(cheater, aborted);
+            abortTaps(attacker, aborted);
         }
-        Thread.sleep(cheater.getRandom().nextLong(spec.maxDelayMillis() + 1));
-        cheater.submitToLedger(ballots);
+        Thread.sleep(attacker.getRandom().nextLong(spec.maxDelayMillis() + 1));
+        attacker.submitToLedger(builders);
         if (!isReversalFirst) {
-            abortTaps(cheater, aborted);
+            abortTaps(attacker, aborted);
         }
-        cheater.addCount(
+        attacker.addCount(
                 "withheld_certificates",
-                ballots.stream().filter(Ballot::hasQuorum).count());
+                builders.stream().filter(CertificateBuilder::hasQuorum).count());
     }
 
-    private static void abortTaps(Cheater cheater, List<Purchase> purchases) throws InterruptedException {
+    private static void abortTaps(Attacker attacker, List<Purchase> purchases) throws InterruptedException {
         for (Purchase purchase : purchases) {
-            cheater.getGate().abortTap(purchase);
+            attacker.getTerminal().abortTap(purchase);
         }
     }
 }

@@ -22,7 +22,7 @@ import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
-import org.signonce.testkit.ledger.BlockingLedger;
+import org.signonce.testkit.ledger.BlockingLedgerClient;
 
 /** Waits for settlement and copies the batches of a worker's ledger partitions into its history. */
 final class LedgerRecorder {
@@ -37,7 +37,7 @@ final class LedgerRecorder {
     private static final Duration MIN_RETURN_WAIT = Duration.ofSeconds(15);
 
     private final RunContext context;
-    private final BlockingLedger ledger;
+    private final BlockingLedgerClient ledger;
     private final NetworkDirectory directory;
     private final List<Integer> partitions;
 
@@ -80,9 +80,9 @@ final class LedgerRecorder {
         ledger.awaitConfirmed(LedgerRouting.COORDINATOR_PARTITION, height);
     }
 
-    /** Records every confirmed batch from the genesis on. */
+    /** Records every sealed batch from the genesis on. The checker derives from the last one which are confirmed. */
     void recordBatches(Path historyDirectory) throws IOException, InterruptedException {
-        long lastHeight = fetchStatus(LedgerRouting.COORDINATOR_PARTITION).confirmedHeight();
+        long lastHeight = ledger.fetchSealedHeight();
         createFacts().writeTo(historyDirectory);
         List<RunContext.Task> tasks = new ArrayList<>();
         tasks.add(() -> recordHeaders(lastHeight));
@@ -125,7 +125,7 @@ final class LedgerRecorder {
 
     private void recordHeaders(long lastHeight) throws InterruptedException {
         HistoryWriter history = context.createHistoryWriter("ledger-headers");
-        ledger.awaitConfirmed(partitions.getFirst(), lastHeight);
+        ledger.awaitSealed(partitions.getFirst(), lastHeight);
         for (long height = 0; height <= lastHeight; height++) {
             history.recordLedgerHeader(fetchBatch(height).encode());
         }
@@ -133,7 +133,7 @@ final class LedgerRecorder {
 
     private void recordPartition(int partition, long lastHeight) throws InterruptedException {
         HistoryWriter history = context.createHistoryWriter("ledger-" + partition);
-        ledger.awaitConfirmed(partition, lastHeight);
+        ledger.awaitSealed(partition, lastHeight);
         for (long height = 1; height <= lastHeight; height++) {
             int cursor = 0;
             int pageIndex = 0;

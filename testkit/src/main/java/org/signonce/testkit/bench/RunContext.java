@@ -16,11 +16,11 @@ import org.signonce.protocol.KeyRange;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
-import org.signonce.testkit.ledger.BlockingLedger;
-import org.signonce.testkit.ledger.LockFunder;
+import org.signonce.testkit.ledger.BlockingLedgerClient;
+import org.signonce.testkit.ledger.BulkLockFunder;
 import org.signonce.testkit.load.Merchants;
 import org.signonce.testkit.load.WorkerShare;
-import org.signonce.testkit.report.Counters;
+import org.signonce.testkit.report.RunCounters;
 import org.signonce.testkit.workload.Workload;
 
 /** What the parts of one worker's run share. It owns their threads, environments and history files. Thread-safe. */
@@ -35,14 +35,14 @@ public final class RunContext implements AutoCloseable {
     private final BenchOptions options;
     private final LocalCluster cluster;
     private final NetworkDirectory directory;
-    private final Counters counters = new Counters();
+    private final RunCounters counters = new RunCounters();
     private final ExecutorService taskThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("bench-task-", 0).daemon().factory());
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final List<ProductionEnvironment> environments = new CopyOnWriteArrayList<>();
     private final List<HistoryWriter> historyWriters = new CopyOnWriteArrayList<>();
-    private final BlockingLedger ledger;
-    private final LockFunder funder;
+    private final BlockingLedgerClient ledger;
+    private final BulkLockFunder funder;
     private final Merchants merchants;
 
     RunContext(Workload workload, BenchOptions options, LocalCluster cluster) throws IOException {
@@ -50,8 +50,8 @@ public final class RunContext implements AutoCloseable {
         this.options = options;
         this.cluster = cluster;
         this.directory = cluster.getDeployment().readNetworkDirectory();
-        this.ledger = new BlockingLedger(createEnvironment("ledger-client"), directory);
-        this.funder = new LockFunder(ledger, cluster.getDeployment().readIssuerKey());
+        this.ledger = new BlockingLedgerClient(createEnvironment("ledger-client"), directory);
+        this.funder = new BulkLockFunder(ledger, cluster.getDeployment().readIssuerKey());
         this.merchants = new Merchants(
                 directory.parameters().networkId(),
                 cluster.getDeployment().readTokenSecret(),
@@ -80,11 +80,11 @@ public final class RunContext implements AutoCloseable {
         return options.share().getKeyRange(directory.committees().size());
     }
 
-    public BlockingLedger getLedger() {
+    public BlockingLedgerClient getLedger() {
         return ledger;
     }
 
-    public LockFunder getFunder() {
+    public BulkLockFunder getFunder() {
         return funder;
     }
 
@@ -93,7 +93,7 @@ public final class RunContext implements AutoCloseable {
     }
 
     /** Returns the report's counters; {@code conflict_probes} and {@code races} are also fields of the report. */
-    public Counters getCounters() {
+    public RunCounters getCounters() {
         return counters;
     }
 

@@ -17,7 +17,7 @@ import org.signonce.protocol.crypto.NetworkId;
 
 /**
  * Confirmed locks and their proofs at about 140 bytes per lock. It keeps the ledger's Merkle subtrees and builds a proof
- * on demand. Only {@link LockFunder} modifies it; afterwards it is safe to share between threads.
+ * on demand. Only {@link BulkLockFunder} modifies it; afterwards it is safe to share between threads.
  */
 public final class FundedLocks {
     private static final int BYTES_PER_LOCK = 2 * Hash.BYTES;

@@ -20,13 +20,13 @@ public final class HonestTraffic {
     private static final int MAX_THREADS = 256;
     private static final long DRAIN_POLL_INTERVAL_MS = 100;
 
-    private record RunningLane(ProductionEnvironment environment, LoadLane lane) {}
+    private record RunningThread(ProductionEnvironment environment, LoadThread thread) {}
 
     private final RunContext context;
     private final TrafficSpec traffic;
     private final WalletFunding funding;
     private final List<WalletPool> pools;
-    private final List<RunningLane> lanes = new ArrayList<>();
+    private final List<RunningThread> threads = new ArrayList<>();
 
     /** Generates new wallets and blocks until the ledger has confirmed their locks. */
     public HonestTraffic(RunContext context) throws InterruptedException {
@@ -49,12 +49,12 @@ public final class HonestTraffic {
     public void start(long startTimeMs) {
         funding.startTopUps();
         for (int index = 0; index < pools.size(); index++) {
-            LoadLane.Assignment assignment = createAssignment(index);
-            ProductionEnvironment environment = context.createEnvironment("lane-" + index);
-            LoadLane lane =
-                    environment.callOnLoop(() -> new LoadLane(environment, context, assignment, funding, startTimeMs));
-            environment.execute(lane::startDuePurchases);
-            lanes.add(new RunningLane(environment, lane));
+            LoadThread.Assignment assignment = createAssignment(index);
+            ProductionEnvironment environment = context.createEnvironment("thread-" + index);
+            LoadThread thread = environment.callOnLoop(
+                    () -> new LoadThread(environment, context, assignment, funding, startTimeMs));
+            environment.execute(thread::startDuePurchases);
+            threads.add(new RunningThread(environment, thread));
         }
     }
 
@@ -65,8 +65,8 @@ public final class HonestTraffic {
             Thread.sleep(DRAIN_POLL_INTERVAL_MS);
         }
         context.getCounters().add("unfinished_attempts", countUnfinished());
-        lanes.forEach(
-                running -> context.getCounters().addAll(running.environment().callOnLoop(running.lane()::getCounters)));
+        threads.forEach(running ->
+                context.getCounters().addAll(running.environment().callOnLoop(running.thread()::getCounters)));
     }
 
     /** Returns a copy of the statistics of the measured seconds in {@code [startSecond, endSecond)}. */
@@ -74,11 +74,11 @@ public final class HonestTraffic {
         List<AttemptStatistics> seconds = Stream.generate(AttemptStatistics::new)
                 .limit(endSecond - startSecond)
                 .toList();
-        for (RunningLane running : lanes) {
+        for (RunningThread running : threads) {
             running.environment().runOnLoop(() -> {
                 for (int second = startSecond; second < endSecond; second++) {
                     seconds.get(second - startSecond)
-                            .add(running.lane().getSeconds().get(second));
+                            .add(running.thread().getSeconds().get(second));
                 }
             });
         }
@@ -86,8 +86,8 @@ public final class HonestTraffic {
     }
 
     private int countUnfinished() {
-        return lanes.stream()
-                .mapToInt(running -> running.environment().callOnLoop(running.lane()::countUnfinished))
+        return threads.stream()
+                .mapToInt(running -> running.environment().callOnLoop(running.thread()::countUnfinished))
                 .sum();
     }
 
@@ -102,12 +102,12 @@ public final class HonestTraffic {
         return Math.clamp(walletCount / MIN_WALLETS_PER_THREAD, 1, Math.min(MAX_THREADS, requestedCount));
     }
 
-    /** The first lane of the first worker carries the hottest wallet's share on top of its equal share. */
-    private LoadLane.Assignment createAssignment(int laneIndex) {
-        long laneId = (long) context.getShare().index() * MAX_THREADS + laneIndex;
-        double hottestShare = laneId == 0 ? traffic.wallets().hottestShare() : 0;
+    /** The first thread of the first worker carries the hottest wallet's share on top of its equal share. */
+    private LoadThread.Assignment createAssignment(int threadIndex) {
+        long threadId = (long) context.getShare().index() * MAX_THREADS + threadIndex;
+        double hottestShare = threadId == 0 ? traffic.wallets().hottestShare() : 0;
         double rateShare = hottestShare
                 + (1 - traffic.wallets().hottestShare()) / context.getShare().count() / pools.size();
-        return new LoadLane.Assignment(laneId, rateShare, hottestShare / rateShare, pools.get(laneIndex));
+        return new LoadThread.Assignment(threadId, rateShare, hottestShare / rateShare, pools.get(threadIndex));
     }
 }

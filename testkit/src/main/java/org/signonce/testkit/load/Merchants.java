@@ -13,7 +13,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.testkit.ledger.BlockingLedger;
+import org.signonce.testkit.ledger.BlockingLedgerClient;
 
 /** The merchants of a run. All workers derive the same ones from the acquirer's secret. Thread-safe. */
 public final class Merchants {
@@ -47,7 +47,7 @@ public final class Merchants {
     }
 
     /** Registers the acquirer's reversal key for this worker's share of the merchants; it applies from the next batch. */
-    public void registerReversalKey(BlockingLedger ledger, PublicKey reversalKey, WorkerShare share)
+    public void registerReversalKey(BlockingLedgerClient ledger, PublicKey reversalKey, WorkerShare share)
             throws InterruptedException {
         List<SignedOperation> operations = IntStream.range(0, getCount())
                 .filter(index -> index % share.count() == share.index())

@@ -28,7 +28,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.load.ShopperModel.Purchase;
-import org.signonce.testkit.report.Counters;
+import org.signonce.testkit.report.RunCounters;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** Takes purchases through a production {@link TerminalHost} and records each outcome. Runs on one event loop. */
@@ -41,28 +41,32 @@ final class TapDriver implements TerminalObserver {
     private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(1);
     private static final int MAX_TRANSFER_ATTEMPTS = 20;
 
-    /** The collaborators that belong to one load thread; {@code laneId} is unique among all workers. */
-    record Lane(
-            long laneId, WalletPool wallets, ShopperModel shoppers, LatencyRecorder recorder, HistoryWriter history) {}
+    /** The collaborators that belong to one load thread; {@code threadId} is unique among all workers. */
+    record ThreadState(
+            long threadId,
+            WalletPool wallets,
+            ShopperModel shoppers,
+            LatencyRecorder recorder,
+            HistoryWriter history) {}
 
     private final Environment environment;
     private final NetworkDirectory directory;
     private final TrafficSpec traffic;
     private final Merchants merchants;
-    private final Counters counters;
-    private final Lane lane;
+    private final RunCounters counters;
+    private final ThreadState state;
     private final TerminalHost terminals;
     private final GatewayClient duplicateSender;
     private final @Nullable GatewayCredential[] credentials;
     private int openAttemptCount;
 
-    TapDriver(Environment environment, RunContext context, Lane lane) {
+    TapDriver(Environment environment, RunContext context, ThreadState state) {
         this.environment = environment;
         this.directory = context.getDirectory();
         this.traffic = context.getWorkload().traffic();
         this.merchants = context.getMerchants();
         this.counters = context.getCounters();
-        this.lane = lane;
+        this.state = state;
         this.duplicateSender = new GatewayClient(environment);
         this.credentials = new GatewayCredential[merchants.getCount() * GATES_PER_MERCHANT];
         TerminalConfig config = TerminalConfig.DEFAULT
@@ -79,7 +83,7 @@ final class TapDriver implements TerminalObserver {
     /** Starts a purchase whose scheduled send time has passed; {@code timeout} is what remains of the tap timeout. */
     void startPurchase(Purchase purchase, long scheduledNanos, Duration timeout) {
         openAttemptCount++;
-        if (purchase.retryCount() == 0 && lane.shoppers().drawBoolean(traffic.walletToWalletRatio())) {
+        if (purchase.retryCount() == 0 && state.shoppers().drawBoolean(traffic.walletToWalletRatio())) {
             startTransfer(purchase, scheduledNanos, timeout);
             return;
         }
@@ -94,7 +98,7 @@ final class TapDriver implements TerminalObserver {
                 new Payee.Account(credential.merchant()),
                 tap.getInvoice().paymentId());
         // A shopper who walks away does not wait for an answer, so the tap is checked but not measured.
-        boolean isMeasured = !lane.shoppers().drawBoolean(traffic.abortRatio());
+        boolean isMeasured = !state.shoppers().drawBoolean(traffic.abortRatio());
         terminals.submit(tap, payment, timeout, result -> {
             if (isMeasured) {
                 recordResult(scheduledNanos, result.isAccepted(), result.refusal());
@@ -102,7 +106,7 @@ final class TapDriver implements TerminalObserver {
             finishTap(purchase, payment, result);
         });
         if (isMeasured) {
-            lane.recorder().getStatistics(scheduledNanos).recordAttempt();
+            state.recorder().getStatistics(scheduledNanos).recordAttempt();
         } else {
             long delayNanos = environment.getRandom().nextLong(MAX_ABORT_DELAY_NANOS);
             environment.schedule(Duration.ofNanos(delayNanos), () -> terminals.abort(tap));
@@ -111,7 +115,7 @@ final class TapDriver implements TerminalObserver {
 
     @Override
     public void onSent(Tap tap, Payment payment) {
-        if (!lane.shoppers().drawBoolean(traffic.duplicateRatio())) {
+        if (!state.shoppers().drawBoolean(traffic.duplicateRatio())) {
             return;
         }
         int groupIndex = directory.getGatewayGroupIndex(payment.spend().partitionKey());
@@ -127,7 +131,7 @@ final class TapDriver implements TerminalObserver {
     @Override
     public void onReversalFinished(SignedSpend signedSpend, SettlementOutcome outcome) {
         if (outcome.isReversed()) {
-            lane.history().recordReversalReceipt(signedSpend.spend().encode(), environment.getWallMillis());
+            state.history().recordReversalReceipt(signedSpend.spend().encode(), environment.getWallMillis());
         } else {
             counters.increment("refused_reversals");
         }
@@ -136,10 +140,10 @@ final class TapDriver implements TerminalObserver {
     /** An overloaded terminal issues no invoice, so nothing is signed. The attempt counts as refused. */
     private void refuseBeforeInvoice(Purchase purchase, long scheduledNanos) {
         openAttemptCount--;
-        lane.recorder().getStatistics(scheduledNanos).recordAttempt();
+        state.recorder().getStatistics(scheduledNanos).recordAttempt();
         recordResult(scheduledNanos, false, RefusalCode.OVERLOADED);
         counters.increment("taps_refused_by_terminal");
-        scheduleRetry(lane.shoppers().drawRetry(purchase));
+        scheduleRetry(state.shoppers().drawRetry(purchase));
     }
 
     private void finishTap(Purchase purchase, Payment payment, TapResult result) {
@@ -154,7 +158,7 @@ final class TapDriver implements TerminalObserver {
         if (result.isAccepted() || result.reversing()) {
             recordTap(payment, outcome);
         }
-        if (lane.shoppers().drawBoolean(traffic.statusQueryRatio())) {
+        if (state.shoppers().drawBoolean(traffic.statusQueryRatio())) {
             terminals.getPaymentStatus(
                     new StatusRequest(getCredential(purchase), payment.spend()),
                     Duration.ofSeconds(3),
@@ -162,7 +166,7 @@ final class TapDriver implements TerminalObserver {
         }
         if (!result.isAccepted()) {
             counters.increment(outcome.name().toLowerCase(Locale.ROOT) + "_taps");
-            scheduleRetry(lane.shoppers().drawRetry(purchase));
+            scheduleRetry(state.shoppers().drawRetry(purchase));
         }
     }
 
@@ -172,10 +176,10 @@ final class TapDriver implements TerminalObserver {
         }
         openAttemptCount++;
         Duration delay = Duration.ofMillis(traffic.retries().delayMillis());
-        long scheduledNanos = lane.recorder().getElapsedNanos() + delay.toNanos();
+        long scheduledNanos = state.recorder().getElapsedNanos() + delay.toNanos();
         environment.schedule(delay, () -> {
             openAttemptCount--;
-            if (lane.wallets().canPay(retry.walletRank(), retry.amount())) {
+            if (state.wallets().canPay(retry.walletRank(), retry.amount())) {
                 counters.increment("retries");
                 startPurchase(retry, scheduledNanos, Duration.ofMillis(traffic.tapTimeoutMillis()));
             }
@@ -184,10 +188,10 @@ final class TapDriver implements TerminalObserver {
 
     private void startTransfer(Purchase purchase, long scheduledNanos, Duration timeout) {
         var payee =
-                new Payee.NewLock(lane.wallets().getLockTerms(lane.shoppers().drawUniformWalletRank()));
+                new Payee.NewLock(state.wallets().getLockTerms(state.shoppers().drawUniformWalletRank()));
         Payment payment = signPayment(purchase, payee, PaymentId.createRandom(0, environment.getRandom()));
         counters.increment("wallet_to_wallet_transfers");
-        lane.recorder().getStatistics(scheduledNanos).recordAttempt();
+        state.recorder().getStatistics(scheduledNanos).recordAttempt();
         terminals.submitTransfer(payment, timeout, outcome -> {
             recordResult(scheduledNanos, outcome.isAccepted(), outcome.refusal());
             continueTransfer(payment, outcome, 1);
@@ -210,21 +214,21 @@ final class TapDriver implements TerminalObserver {
     }
 
     private Payment signPayment(Purchase purchase, Payee payee, PaymentId paymentId) {
-        return lane.wallets()
+        return state.wallets()
                 .signPayment(purchase.walletRank(), purchase.amount(), purchase.inputCount(), payee, paymentId);
     }
 
     private void recordResult(long scheduledNanos, boolean isAccepted, @Nullable RefusalCode refusal) {
         if (isAccepted) {
-            lane.recorder().recordAccepted(scheduledNanos);
+            state.recorder().recordAccepted(scheduledNanos);
         } else if (refusal != null) {
-            lane.recorder().getStatistics(scheduledNanos).recordRefused();
+            state.recorder().getStatistics(scheduledNanos).recordRefused();
             counters.increment("refusal." + refusal.name().toLowerCase(Locale.ROOT));
         }
     }
 
     private void recordTap(Payment payment, TapOutcome outcome) {
-        lane.history()
+        state.history()
                 .recordTap(
                         payment.spend().encode(),
                         payment.spend().amount(),
@@ -238,7 +242,7 @@ final class TapDriver implements TerminalObserver {
         int index = purchase.merchantIndex() * GATES_PER_MERCHANT + purchase.gateIndex();
         GatewayCredential credential = credentials[index];
         if (credential == null) {
-            long terminalId = lane.laneId() * GATES_PER_MERCHANT + purchase.gateIndex();
+            long terminalId = state.threadId() * GATES_PER_MERCHANT + purchase.gateIndex();
             credential = merchants.issueTerminalCredential(purchase.merchantIndex(), terminalId);
             credentials[index] = credential;
         }

@@ -18,7 +18,7 @@ public final class ReportBuilder {
     private final List<AttemptStatistics> seconds = new ArrayList<>();
     private final AttemptStatistics total = new AttemptStatistics();
     private final CheckReport check;
-    private final Counters counters = new Counters();
+    private final RunCounters counters = new RunCounters();
 
     /** Requires exactly one result for each worker of one run. */
     public ReportBuilder(List<WorkerResult> workers) {

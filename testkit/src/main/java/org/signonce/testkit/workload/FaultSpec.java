@@ -1,6 +1,6 @@
 package org.signonce.testkit.workload;
 
-import static org.signonce.testkit.workload.Parameters.requireRange;
+import static org.signonce.testkit.workload.RangeChecks.requireRange;
 
 import java.util.List;
 import java.util.stream.Stream;

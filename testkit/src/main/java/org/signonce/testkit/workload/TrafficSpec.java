@@ -1,7 +1,7 @@
 package org.signonce.testkit.workload;
 
-import static org.signonce.testkit.workload.Parameters.requireRange;
-import static org.signonce.testkit.workload.Parameters.requireRatio;
+import static org.signonce.testkit.workload.RangeChecks.requireRange;
+import static org.signonce.testkit.workload.RangeChecks.requireRatio;
 
 import java.util.List;
 

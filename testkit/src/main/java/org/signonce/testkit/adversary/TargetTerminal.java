@@ -33,7 +33,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.testkit.bench.RunContext;
 
 /** The honest terminals at which a scenario's owners pay, and direct access to their gateways. Thread-safe. */
-final class CheaterGate implements TerminalObserver {
+final class TargetTerminal implements TerminalObserver {
     /** Above the terminal IDs of the honest traffic. */
     private static final long TERMINAL_ID = 1L << 40;
 
@@ -51,7 +51,7 @@ final class CheaterGate implements TerminalObserver {
     private final TerminalHost terminals;
     private final GatewayClient gatewayClient;
 
-    CheaterGate(ProductionEnvironment environment, RunContext context, HistoryWriter history) {
+    TargetTerminal(ProductionEnvironment environment, RunContext context, HistoryWriter history) {
         this.environment = environment;
         this.context = context;
         this.history = history;
@@ -73,7 +73,7 @@ final class CheaterGate implements TerminalObserver {
     }
 
     List<Purchase> beginPurchases(List<Coins> coinsList) throws InterruptedException {
-        List<Tap> taps = Cheater.awaitResult(environment.submit(onComplete -> onComplete.accept(coinsList.stream()
+        List<Tap> taps = Attacker.awaitResult(environment.submit(onComplete -> onComplete.accept(coinsList.stream()
                 .map(coins -> terminals.beginTap(credential, coins.sumAmount()))
                 .toList())));
         return IntStream.range(0, taps.size())
@@ -116,18 +116,18 @@ final class CheaterGate implements TerminalObserver {
     }
 
     TapResult runTap(Purchase purchase, SenderKind sender) throws InterruptedException {
-        return Cheater.awaitResult(submitTap(purchase, sender));
+        return Attacker.awaitResult(submitTap(purchase, sender));
     }
 
     /** Taps and walks away at once, so the terminal reverses the spend. */
     void abortTap(Purchase purchase) throws InterruptedException {
         CompletableFuture<TapResult> result = submitTap(purchase, SenderKind.CHEATING);
         environment.execute(() -> terminals.abort(purchase.tap()));
-        Cheater.awaitResult(result);
+        Attacker.awaitResult(result);
     }
 
-    PaymentRequest createRequest(GatewayCredential terminal, Payment payment, long price) {
-        return PaymentRequest.ofTerminal(terminal, payment, price, (int) tapTimeout.toMillis());
+    PaymentRequest createRequest(GatewayCredential terminalCredential, Payment payment, long price) {
+        return PaymentRequest.ofTerminal(terminalCredential, payment, price, (int) tapTimeout.toMillis());
     }
 
     /** Bypasses the terminal's own checks. Offset 0 selects the preferred gateway, and others the rest of its group. */
@@ -144,13 +144,13 @@ final class CheaterGate implements TerminalObserver {
     }
 
     /** Pays at a chosen gateway, and records the votes that it accepted as shown at the time of its answer. */
-    CompletableFuture<PaymentOutcome> payAtGateway(Ballot ballot, int gatewayOffset) {
-        Payment payment = ballot.getPayment();
+    CompletableFuture<PaymentOutcome> payAtGateway(CertificateBuilder builder, int gatewayOffset) {
+        Payment payment = builder.getPayment();
         long price = payment.spend().amount();
         return sendToGateway(createRequest(credential, payment, price).withCertificate(), gatewayOffset)
                 .thenApply(outcome -> {
                     if (outcome.certificate() != null) {
-                        Ballot accepted = new Ballot(payment, ballot.getCommittee(), 0);
+                        CertificateBuilder accepted = new CertificateBuilder(payment, builder.getCommittee(), 0);
                         outcome.certificate().votes().stream()
                                 .filter(Vote::verify)
                                 .forEach(accepted::addVote);
@@ -170,23 +170,23 @@ final class CheaterGate implements TerminalObserver {
     SettlementOutcome refundPayment(Spend spend, long refundId) throws InterruptedException {
         var request =
                 new RefundRequest(context.getMerchants().issueMerchantCredential(0), spend, refundId, spend.amount());
-        return Cheater.awaitResult(
+        return Attacker.awaitResult(
                 environment.submit(onComplete -> terminals.refund(request, SETTLEMENT_TIMEOUT, onComplete)));
     }
 
     /** Asks for a reversal with the credential of a terminal that the spend does not name. */
-    SettlementOutcome reverseAs(GatewayCredential terminal, Payment payment) throws InterruptedException {
+    SettlementOutcome reverseAs(GatewayCredential terminalCredential, Payment payment) throws InterruptedException {
         Endpoint gateway =
                 context.getDirectory().gatewayGroups().getFirst().members().getFirst();
-        return Cheater.awaitResult(environment.submit(onComplete -> gatewayClient.reversePayments(
+        return Attacker.awaitResult(environment.submit(onComplete -> gatewayClient.reversePayments(
                 gateway,
-                List.of(new ReversalRequest(terminal, payment)),
+                List.of(new ReversalRequest(terminalCredential, payment)),
                 SETTLEMENT_TIMEOUT,
                 (_, outcome) -> onComplete.accept(outcome))));
     }
 
     void awaitReversals() throws InterruptedException {
-        Cheater.awaitResult(environment
+        Attacker.awaitResult(environment
                 .<Boolean>submit(onComplete -> terminals.awaitReversals(() -> onComplete.accept(true)))
                 .orTimeout(REVERSAL_DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     }

@@ -1,8 +1,8 @@
 package org.signonce.testkit.workload;
 
 /** Range checks whose messages name the workload key. */
-public final class Parameters {
-    private Parameters() {}
+public final class RangeChecks {
+    private RangeChecks() {}
 
     public static void requireRange(String key, long value, long minimum, long maximum) {
         if (value < minimum || value > maximum) {

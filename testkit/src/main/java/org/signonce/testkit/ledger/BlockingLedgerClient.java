@@ -19,7 +19,7 @@ import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Makes ledger calls from ordinary threads. Thread-safe, but not for use on the environment's own event loop. */
-public final class BlockingLedger {
+public final class BlockingLedgerClient {
     /** Long enough to outlast a ledger node's restart on a loaded machine. */
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(3);
 
@@ -31,7 +31,7 @@ public final class BlockingLedger {
     @FunctionalInterface
     public interface Call<R> extends BiConsumer<LedgerClient, Consumer<CallResult<R>>> {}
 
-    public BlockingLedger(ProductionEnvironment environment, NetworkDirectory directory) {
+    public BlockingLedgerClient(ProductionEnvironment environment, NetworkDirectory directory) {
         this.environment = environment;
         this.directory = directory;
         this.client = new LedgerClient(environment, directory, RETRY_TIMEOUT);
@@ -84,6 +84,10 @@ public final class BlockingLedger {
     /** Returns the ledger time of the newest sealed batch. */
     public long fetchTimeMillis() throws InterruptedException {
         return directory.parameters().getBatchTimeMillis(fetchSealedHeight());
+    }
+
+    public void awaitSealed(int partition, long height) throws InterruptedException {
+        this.<PartitionStatus>runCall((ledger, callback) -> ledger.awaitSealed(partition, height, callback));
     }
 
     public void awaitConfirmed(int partition, long height) throws InterruptedException {

@@ -7,7 +7,7 @@ import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 import org.signonce.checker.wire.SpendFields;
 
 /** Everything that clients and the ledger recorded about one spend. A height of -1 means that there is no record. */
-final class SpendHistory {
+final class SpendEvents {
     final SpendFields spend;
     final Committee committee;
 
@@ -38,7 +38,7 @@ final class SpendHistory {
     /** The refunds that the owner's partition ordered, by reversal or at the merchant's request. */
     long refundOrdered;
 
-    SpendHistory(SpendFields spend, Committee committee) {
+    SpendEvents(SpendFields spend, Committee committee) {
         this.spend = spend;
         this.committee = committee;
     }
@@ -50,7 +50,7 @@ final class SpendHistory {
         }
         if (shownTimesMs == null) {
             shownTimesMs = new long[committee.operators().size()];
-            Arrays.fill(shownTimesMs, EvidenceIndex.NEVER);
+            Arrays.fill(shownTimesMs, EvidenceArrivals.NEVER);
         }
         for (int member = 0; member < shownTimesMs.length; member++) {
             if ((shownMask >>> member & 1) == 1) {
@@ -60,7 +60,7 @@ final class SpendHistory {
     }
 
     long getShownTimeMs(int memberIndex) {
-        return shownTimesMs == null ? EvidenceIndex.NEVER : shownTimesMs[memberIndex];
+        return shownTimesMs == null ? EvidenceArrivals.NEVER : shownTimesMs[memberIndex];
     }
 
     boolean hasQuorum() {

@@ -21,18 +21,18 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Creates locks in bulk through the ledger's public methods. Thread-safe. */
-public final class LockFunder {
+public final class BulkLockFunder {
     private static final int LOCKS_PER_OPERATION = Operation.FundLocks.MAX_LOCKS;
     private static final int LOCKS_PER_SUBMISSION = 16 * LOCKS_PER_OPERATION;
     private static final int MAX_PAGES_IN_FLIGHT = 16;
 
     private record PartitionBatch(int partition, long height) {}
 
-    private final BlockingLedger ledger;
+    private final BlockingLedgerClient ledger;
     private final SigningKey issuerKey;
     private final NetworkId networkId;
 
-    public LockFunder(BlockingLedger ledger, SigningKey issuerKey) {
+    public BulkLockFunder(BlockingLedgerClient ledger, SigningKey issuerKey) {
         this.ledger = ledger;
         this.issuerKey = issuerKey;
         this.networkId = ledger.getDirectory().parameters().networkId();
@@ -92,7 +92,7 @@ public final class LockFunder {
         inFlight.add(requestPage(batch, 0));
         int nextPageIndex = 1;
         while (!inFlight.isEmpty()) {
-            LockIdPage page = BlockingLedger.awaitValue(inFlight.removeFirst());
+            LockIdPage page = BlockingLedgerClient.awaitValue(inFlight.removeFirst());
             while (nextPageIndex < page.pageCount() && inFlight.size() < MAX_PAGES_IN_FLIGHT) {
                 inFlight.add(requestPage(batch, nextPageIndex++));
             }

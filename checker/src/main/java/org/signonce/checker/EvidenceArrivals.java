@@ -9,7 +9,7 @@ import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.SpendFields;
 
 /** When independent subscribers first received each piece of evidence. Thread-safe. */
-final class EvidenceIndex {
+final class EvidenceArrivals {
     static final long NEVER = Long.MAX_VALUE;
 
     /** The default bound of a watchtower's feed for one operator. */

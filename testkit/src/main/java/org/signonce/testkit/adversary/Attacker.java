@@ -23,23 +23,23 @@ import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.load.WalletKeys;
 
 /** The connections, history and counters of one scenario. Its methods block, and are thread-safe. */
-final class Cheater {
+final class Attacker {
     private final RunContext context;
     private final String name;
     private final HistoryWriter history;
     private final VoteCollector voteCollector;
-    private final CheaterGate gate;
+    private final TargetTerminal terminal;
     private final ProductionEnvironment environment;
     private final RandomGenerator random;
     private volatile boolean isMeasuring;
 
-    Cheater(RunContext context, String name) {
+    Attacker(RunContext context, String name) {
         this.context = context;
         this.name = name;
         this.history = context.createHistoryWriter(name);
         this.environment = context.createEnvironment(name);
         this.voteCollector = new VoteCollector(environment, context.getDirectory(), history);
-        this.gate = new CheaterGate(environment, context, history);
+        this.terminal = new TargetTerminal(environment, context, history);
         this.random = new Random(Objects.hash(
                 context.getWorkload().seed(), name, context.getShare().index()));
     }
@@ -60,8 +60,8 @@ final class Cheater {
         return voteCollector;
     }
 
-    CheaterGate getGate() {
-        return gate;
+    TargetTerminal getTerminal() {
+        return terminal;
     }
 
     RandomGenerator getRandom() {
@@ -109,18 +109,18 @@ final class Cheater {
     }
 
     /** Signs a new payment of {@code coins} to the merchant, to be sent to the members in {@code askedMask}. */
-    Ballot createBallot(Coins coins, int askedMask) {
-        return new Ballot(gate.signPayment(coins), getCommittee(coins.getCommitteeId()), askedMask);
+    CertificateBuilder createBuilder(Coins coins, int askedMask) {
+        return new CertificateBuilder(terminal.signPayment(coins), getCommittee(coins.getCommitteeId()), askedMask);
     }
 
-    Ballot createResponsiveBallot(Payment payment) {
+    CertificateBuilder createResponsiveBuilder(Payment payment) {
         int committeeId = payment.spend().committeeId();
-        return new Ballot(payment, getCommittee(committeeId), getResponsiveMask(committeeId));
+        return new CertificateBuilder(payment, getCommittee(committeeId), getResponsiveMask(committeeId));
     }
 
     /** Pays honestly from coins that the attack must have left usable. */
     void payFollowUp(Coins coins) throws InterruptedException {
-        TapResult result = gate.runTap(gate.beginPurchase(coins), SenderKind.HONEST);
+        TapResult result = terminal.runTap(terminal.beginPurchase(coins), SenderKind.HONEST);
         addCount(name + ".follow_up." + result.status().name().toLowerCase(Locale.ROOT), 1);
     }
 
@@ -140,21 +140,21 @@ final class Cheater {
     }
 
     /** Submits the votes as they are, quorum or not, and records what the ledger was shown and what it decided. */
-    List<Decision> submitToLedger(List<Ballot> ballots) throws InterruptedException {
+    List<Decision> submitToLedger(List<CertificateBuilder> builders) throws InterruptedException {
         long sendTimeMs = System.currentTimeMillis();
         List<Certificate> certificates =
-                ballots.stream().map(Ballot::toCertificate).toList();
+                builders.stream().map(CertificateBuilder::toCertificate).toList();
         List<Decision> decisions = certificates.isEmpty()
                 ? List.of()
                 : context.getLedger().runCall((ledger, callback) -> ledger.submitCertificates(certificates, callback));
         // A stalled ledger has seen nothing before it answers, so a late answer moves the time of showing.
         long shownTimeMs = Math.max(sendTimeMs, System.currentTimeMillis() - 1_000);
-        for (int index = 0; index < ballots.size(); index++) {
-            Ballot ballot = ballots.get(index);
+        for (int index = 0; index < builders.size(); index++) {
+            CertificateBuilder builder = builders.get(index);
             Decision decision = decisions.get(index);
-            byte[] spend = ballot.getPayment().spend().encode();
-            if (ballot.hasQuorum() && !decision.outcome().isRefusal()) {
-                history.recordCertificate(spend, ballot.getVoterMask(), shownTimeMs);
+            byte[] spend = builder.getPayment().spend().encode();
+            if (builder.hasQuorum() && !decision.outcome().isRefusal()) {
+                history.recordCertificate(spend, builder.getVoterMask(), shownTimeMs);
             }
             history.recordSpendReceipt(
                     spend, decision.height(), decision.outcome().isRefusal());

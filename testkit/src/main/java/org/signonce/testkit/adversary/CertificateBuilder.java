@@ -9,7 +9,7 @@ import org.signonce.protocol.Vote;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** A payment, the committee members to ask for it, and their answers. One thread uses it at a time. */
-final class Ballot {
+final class CertificateBuilder {
     private final Payment payment;
     private final Committee committee;
     private final int askedMask;
@@ -17,7 +17,7 @@ final class Ballot {
     private int voterMask;
     private int conflictMask;
 
-    Ballot(Payment payment, Committee committee, int askedMask) {
+    CertificateBuilder(Payment payment, Committee committee, int askedMask) {
         this.payment = payment;
         this.committee = committee;
         this.askedMask = askedMask;

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.signonce.checker.wire.Bytes32;
 
 /** The claims against bonds and their payments, which one ledger partition holds. Thread-safe. */
-final class ClaimBook {
+final class ClaimChecker {
     private static final class ClaimState {
         long amount;
         long paidAmount;

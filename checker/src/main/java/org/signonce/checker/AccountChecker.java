@@ -10,7 +10,7 @@ import java.util.Set;
 import org.signonce.checker.wire.Bytes32;
 
 /** The account movements, operation IDs and refund debts of one bucket. */
-final class AccountBook {
+final class AccountChecker {
     private record Movement(long height, long order, long amount) {}
 
     private static final class RefundDebt {
@@ -25,7 +25,7 @@ final class AccountBook {
     private final Set<Bytes32> operationIds = new HashSet<>();
     private final Map<Bytes32, RefundDebt> refundsBySpend = new HashMap<>();
 
-    AccountBook(CheckContext context) {
+    AccountChecker(CheckContext context) {
         this.context = context;
     }
 

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.checker.wire.LockFields;
 
 /** Everything that clients and the ledger recorded about one lock. A height of -1 means that there is no record. */
-final class LockHistory {
+final class LockEvents {
     /** The coins {@code [start, end)} that a spend names in this lock. */
-    record Use(long start, long end, SpendHistory spend) {}
+    record Use(long start, long end, SpendEvents spend) {}
 
     final List<Use> uses = new ArrayList<>(2);
 

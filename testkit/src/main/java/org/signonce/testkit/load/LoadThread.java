@@ -12,17 +12,17 @@ import org.signonce.testkit.report.AttemptStatistics;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** One load thread: it starts each purchase at its scheduled time, whatever happened to the earlier ones. */
-final class LoadLane {
+final class LoadThread {
     /** After this many purchases the event loop handles replies, so that a backlog does not delay them. */
     private static final int MAX_PURCHASES_PER_TICK = 512;
 
     /**
-     * What distinguishes the lanes of a run.
+     * What distinguishes the threads of a run.
      *
-     * @param laneId unique among all workers
-     * @param rateShare this lane's share of the workload's rate
+     * @param threadId unique among all workers
+     * @param rateShare this thread's share of the workload's rate
      */
-    record Assignment(long laneId, double rateShare, double hottestWalletProbability, WalletPool wallets) {}
+    record Assignment(long threadId, double rateShare, double hottestWalletProbability, WalletPool wallets) {}
 
     private final Environment environment;
     private final TrafficSpec traffic;
@@ -36,7 +36,7 @@ final class LoadLane {
     private long unfundedCount;
 
     /** Runs on the event loop, as do all other methods. */
-    LoadLane(
+    LoadThread(
             Environment environment,
             RunContext context,
             Assignment assignment,
@@ -47,7 +47,7 @@ final class LoadLane {
         this.recorder = new LatencyRecorder(environment, startTimeMs, traffic.sumDurationSeconds());
         this.tickInterval = Duration.ofNanos(traffic.terminalFlushIntervalMicros() * 1_000L);
         var random = new SplittableRandom(
-                new SplittableRandom(context.getWorkload().seed()).nextLong() ^ assignment.laneId());
+                new SplittableRandom(context.getWorkload().seed()).nextLong() ^ assignment.threadId());
         this.shoppers = new ShopperModel(
                 traffic,
                 assignment.wallets(),
@@ -55,11 +55,11 @@ final class LoadLane {
                 assignment.hottestWalletProbability(),
                 environment,
                 random.split());
-        HistoryWriter history = context.createHistoryWriter("lane-" + assignment.laneId());
+        HistoryWriter history = context.createHistoryWriter("thread-" + assignment.threadId());
         this.driver = new TapDriver(
                 environment,
                 context,
-                new TapDriver.Lane(assignment.laneId(), assignment.wallets(), shoppers, recorder, history));
+                new TapDriver.ThreadState(assignment.threadId(), assignment.wallets(), shoppers, recorder, history));
         long warmupStartNanos = Math.clamp(recorder.getElapsedNanos(), traffic.warmupSeconds() * -1_000_000_000L, 0);
         this.arrivals = new ArrivalProcess(traffic, assignment.rateShare(), warmupStartNanos, random.split());
     }

@@ -5,7 +5,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Thread-safe counts by snake_case name. A name that starts with {@code max_} holds a maximum instead of a sum. */
-public final class Counters {
+public final class RunCounters {
     private final Map<String, Long> values = new ConcurrentHashMap<>();
 
     public void add(String name, long value) {
