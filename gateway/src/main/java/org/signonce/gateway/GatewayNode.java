@@ -22,6 +22,7 @@ import org.signonce.gateway.payment.RecentReversals;
 import org.signonce.gateway.payment.ReversalKeyCache;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
+import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.gateway.settlement.SpendCompleter;
 import org.signonce.protocol.Committee;
@@ -55,6 +56,7 @@ public final class GatewayNode implements Node {
             Outbox completionOutbox,
             CertificateStore certificates,
             PaymentService payments,
+            ReversalService reversals,
             SettlementService settlements) {}
 
     /** {@code self} must be a member of one of the directory's gateway groups. */
@@ -106,7 +108,7 @@ public final class GatewayNode implements Node {
                 new ReversalKeyCache(environment, ledger, secrets.reversalKey().getPublicKey());
         PaymentService payments = new PaymentService(
                 environment, config, authorizer, admission, receiver, certificates, reversals, reversalKeys);
-        SettlementService settlements = new SettlementService(
+        ReversalService reversalService = new ReversalService(
                 environment,
                 networkId,
                 authorizer,
@@ -116,8 +118,23 @@ public final class GatewayNode implements Node {
                 reversals,
                 reversalKeys,
                 admission::isCongested);
+        SettlementService settlements = new SettlementService(
+                environment,
+                networkId,
+                authorizer,
+                secrets.reversalKey(),
+                ledger,
+                reversalService,
+                admission::isCongested);
         components = new Components(
-                receiver, admission, certificateOutbox, completionOutbox, certificates, payments, settlements);
+                receiver,
+                admission,
+                certificateOutbox,
+                completionOutbox,
+                certificates,
+                payments,
+                reversalService,
+                settlements);
 
         certificateOutbox.start(new CertificateSubmitter(
                 environment, ledger, directory.ledgerPartitions().size(), certificateOutbox));
@@ -143,7 +160,12 @@ public final class GatewayNode implements Node {
         return getComponents().payments;
     }
 
-    /** Returns the service for reversals, refunds and status queries. The node must be started. */
+    /** Returns the service for reversals and completions. The node must be started. */
+    public ReversalService getReversalService() {
+        return getComponents().reversals;
+    }
+
+    /** Returns the service for refunds and status queries. The node must be started. */
     public SettlementService getSettlementService() {
         return getComponents().settlements;
     }

@@ -79,6 +79,11 @@ public final class SpendCompleter implements Outbox.Processor {
         return outbox.isWritable();
     }
 
+    /** Returns whether there is capacity for work that anonymous callers ask for, which must not block reversals. */
+    boolean hasSpareCapacity() {
+        return outbox.isWritable() && !outbox.isHalfFull();
+    }
+
     /** Queues spends whose reversal has a receipt. {@code callback} learns whether all are durable on two gateways. */
     void addSpends(List<ReversedSpend> spends, Consumer<Boolean> callback) {
         Map<Integer, List<ReversedSpend>> spendsByCommittee = new TreeMap<>();

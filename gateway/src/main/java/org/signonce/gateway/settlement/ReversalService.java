@@ -1,0 +1,184 @@
+package org.signonce.gateway.settlement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.gateway.payment.Authorizer;
+import org.signonce.gateway.payment.RecentReversals;
+import org.signonce.gateway.payment.ReversalKeyCache;
+import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.gateway.CompletionRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * Reverses payments and completes voided spends, independently of the transport. Used on the event loop. Each method
+ * passes one outcome per request to its callback, possibly inside the call.
+ */
+public final class ReversalService {
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final Authorizer authorizer;
+    private final SigningKey reversalKey;
+    private final LedgerClient ledger;
+    private final SpendCompleter completer;
+    private final RecentReversals reversals;
+    private final ReversalKeyCache reversalKeys;
+    private final RequestLimiter<PublicKey> reversalLimiter;
+    private final RequestLimiter<Long> completionLimiter;
+
+    /** {@code ledger} must make one attempt per call, because clients repeat their requests. */
+    public ReversalService(
+            Environment environment,
+            NetworkId networkId,
+            Authorizer authorizer,
+            SigningKey reversalKey,
+            LedgerClient ledger,
+            SpendCompleter completer,
+            RecentReversals reversals,
+            ReversalKeyCache reversalKeys,
+            BooleanSupplier isCongested) {
+        this.environment = environment;
+        this.networkId = networkId;
+        this.authorizer = authorizer;
+        this.reversalKey = reversalKey;
+        this.ledger = ledger;
+        this.completer = completer;
+        this.reversals = reversals;
+        this.reversalKeys = reversalKeys;
+        this.reversalLimiter = new RequestLimiter<>(isCongested);
+        this.completionLimiter = new RequestLimiter<>(isCongested);
+    }
+
+    /**
+     * A reversal is answered once it has the ledger's receipt and its completion is durably queued. The caller has
+     * compared each spend's payment ID with that of the tap.
+     *
+     * @param awaitsFinality whether success must also mean that no gateway accepts a later submission of the spend
+     */
+    public void reversePayments(
+            List<ReversalRequest> requests, boolean awaitsFinality, Consumer<List<SettlementOutcome>> callback) {
+        Function<ReversalRequest, @Nullable RefusalCode> check = request -> {
+            RefusalCode refusal = authorizer.checkPayee(
+                    request.credential(), request.signedSpend().spend());
+            return refusal == null && !completer.isWritable() ? RefusalCode.UNAVAILABLE : refusal;
+        };
+        reversalLimiter.serveRequests(
+                requests, request -> request.credential().merchant(), check, this::submitReversals, callback);
+    }
+
+    /**
+     * Queues the completion of each spend that the ledger has voided and holds no certificate for. Any caller may ask,
+     * because the certificate can only credit the owner. The outcome is the spend's state on the ledger.
+     */
+    public void completeSpends(
+            long connectionId, List<CompletionRequest> requests, Consumer<List<SettlementOutcome>> callback) {
+        completionLimiter.serveRequests(
+                requests,
+                _ -> connectionId,
+                _ -> completer.hasSpareCapacity() ? null : RefusalCode.UNAVAILABLE,
+                requireOwnerSignatures(CompletionRequest::signedSpend, this::queueVoidedSpends),
+                callback);
+    }
+
+    private <Q> RequestLimiter.Work<Q> requireOwnerSignatures(
+            Function<Q, SignedSpend> spends, RequestLimiter.Work<Q> work) {
+        return (requests, callback) -> environment.offload(
+                () -> {
+                    @Nullable RefusalCode[] refusals = new RefusalCode[requests.size()];
+                    SpendValidator.checkOwnerSignatures(
+                            requests.stream().map(spends).toList(), refusals);
+                    List<@Nullable SettlementOutcome> outcomes = new ArrayList<>();
+                    for (RefusalCode refusal : refusals) {
+                        outcomes.add(refusal == null ? null : SettlementOutcome.ofRefusal(refusal));
+                    }
+                    return outcomes;
+                },
+                refusals -> RequestLimiter.serveRemaining(requests, refusals, work, callback));
+    }
+
+    private void queueVoidedSpends(List<CompletionRequest> requests, Consumer<List<SettlementOutcome>> callback) {
+        List<Spend> spends =
+                requests.stream().map(request -> request.signedSpend().spend()).toList();
+        ledger.getSpendStatuses(spends, result -> {
+            if (!(result instanceof CallResult.Success<List<SpendStatus>>(List<SpendStatus> statuses))) {
+                callback.accept(Collections.nCopies(requests.size(), LedgerOutcomes.UNAVAILABLE));
+                return;
+            }
+            List<ReversedSpend> voided = new ArrayList<>();
+            for (int index = 0; index < requests.size(); index++) {
+                if (statuses.get(index).reversal() != null
+                        && statuses.get(index).certificate() == null) {
+                    voided.add(new ReversedSpend(
+                            requests.get(index).signedSpend(),
+                            requests.get(index).locks()));
+                }
+            }
+            queueCompletions(
+                    voided, statuses.stream().map(LedgerOutcomes::fromStatus).toList(), callback);
+        });
+    }
+
+    private void submitReversals(List<ReversalRequest> requests, Consumer<List<SettlementOutcome>> callback) {
+        // The ledger may apply a reversal whose receipt is lost, so it counts from its submission.
+        requests.forEach(request -> reversals.add(request.signedSpend().spend()));
+        environment.offload(
+                () -> requests.stream().map(this::signReversal).toList(),
+                operations ->
+                        ledger.submitOperations(operations, result -> handleDecisions(requests, result, callback)));
+    }
+
+    private SignedOperation signReversal(ReversalRequest request) {
+        return SignedOperation.sign(
+                networkId, new Operation.Reverse(request.signedSpend().spend()), 0, reversalKey);
+    }
+
+    private void handleDecisions(
+            List<ReversalRequest> requests,
+            CallResult<List<Decision>> result,
+            Consumer<List<SettlementOutcome>> callback) {
+        if (!(result instanceof CallResult.Success<List<Decision>>(List<Decision> decisions))) {
+            callback.accept(Collections.nCopies(requests.size(), LedgerOutcomes.UNAVAILABLE));
+            return;
+        }
+        List<SettlementOutcome> outcomes =
+                decisions.stream().map(LedgerOutcomes::fromDecision).toList();
+        List<ReversedSpend> reversed = new ArrayList<>();
+        for (int index = 0; index < requests.size(); index++) {
+            ReversalRequest request = requests.get(index);
+            if (outcomes.get(index).state() == SettlementOutcome.State.VOIDED) {
+                reversed.add(new ReversedSpend(request.signedSpend(), request.locks()));
+            } else if (outcomes.get(index).refusal() == RefusalCode.REVERSAL_KEY_UNREGISTERED) {
+                reversalKeys.recordMissingKey(request.credential().merchant());
+            }
+        }
+        queueCompletions(reversed, outcomes, callback);
+    }
+
+    /** Passes {@code outcomes} to {@code callback} once {@code spends} are durably queued. */
+    private void queueCompletions(
+            List<ReversedSpend> spends, List<SettlementOutcome> outcomes, Consumer<List<SettlementOutcome>> callback) {
+        completer.addSpends(
+                spends,
+                isDurable -> callback.accept(
+                        isDurable ? outcomes : Collections.nCopies(outcomes.size(), LedgerOutcomes.UNAVAILABLE)));
+    }
+}
