@@ -1,5 +1,7 @@
 package org.signonce.ledger;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.NetworkParameters;
 
@@ -12,10 +14,27 @@ import org.signonce.protocol.NetworkParameters;
  * @param snapshotIntervalBytes the least log growth between snapshots; a larger state raises it to its own size
  * @param indexBucketCount the buckets, at 8 bytes each, of the on-disk index of operations and closed locks; a change
  *     takes effect when the state is rebuilt from the log
+ * @param reversalWindowMillis the least ledger time for which a payment stays reserved in its payee's account; by
+ *     default the accept margin. A change applies to the payments of later batches.
+ * @param genesisMinBond the minimum bond of a new network, which the issuer stakes for each genesis operator; 0 is valid.
+ *     Only partition 0 uses it, at its first start.
  */
 public record LedgerConfig(
-        long claimWindowMillis, long maxBacklogBytes, long snapshotIntervalBytes, int indexBucketCount) {
+        long claimWindowMillis,
+        long maxBacklogBytes,
+        long snapshotIntervalBytes,
+        int indexBucketCount,
+        long reversalWindowMillis,
+        @Nullable Long genesisMinBond) {
+    public static final long DEFAULT_GENESIS_MIN_BOND = 1_000_000;
+
+    /** Keeps the stakes of all genesis operators far below the limit of the money supply. */
+    private static final long MAX_GENESIS_MIN_BOND = 1_000_000_000_000L;
+
     public LedgerConfig {
+        genesisMinBond = Objects.requireNonNullElse(genesisMinBond, DEFAULT_GENESIS_MIN_BOND);
+        Arguments.requireInRange("genesis_min_bond", genesisMinBond, 0, MAX_GENESIS_MIN_BOND);
+        Arguments.requireInRange("reversal_window_millis", reversalWindowMillis, 0, Long.MAX_VALUE / 4);
         Arguments.requireNonNegative("claim_window_millis", claimWindowMillis);
         Arguments.requireNonNegative("max_backlog_bytes", maxBacklogBytes);
         Arguments.requireNonNegative("snapshot_interval_bytes", snapshotIntervalBytes);
@@ -25,11 +44,21 @@ public record LedgerConfig(
         indexBucketCount = indexBucketCount == 0 ? 1 << 22 : indexBucketCount;
     }
 
+    /** Selects the default reversal window and minimum bond. */
+    public LedgerConfig(
+            long claimWindowMillis, long maxBacklogBytes, long snapshotIntervalBytes, int indexBucketCount) {
+        this(claimWindowMillis, maxBacklogBytes, snapshotIntervalBytes, indexBucketCount, 0, null);
+    }
+
     public static LedgerConfig createDefault() {
         return new LedgerConfig(0, 0, 0, 0);
     }
 
     long resolveClaimWindowMillis(NetworkParameters parameters) {
         return claimWindowMillis == 0 ? parameters.acceptMarginMillis() : claimWindowMillis;
+    }
+
+    long resolveReversalWindowMillis(NetworkParameters parameters) {
+        return reversalWindowMillis == 0 ? parameters.acceptMarginMillis() : reversalWindowMillis;
     }
 }

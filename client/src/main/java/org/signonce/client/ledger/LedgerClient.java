@@ -4,8 +4,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
@@ -13,8 +14,11 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -23,6 +27,7 @@ import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
@@ -30,21 +35,21 @@ import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.ReversalKeyPage;
+import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.ReversalStatus;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
-import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.EncodedRequest;
-import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Calls the ledger: routes each request to its partition, verifies receipts and time replies, and retries retryable
@@ -54,7 +59,6 @@ import org.signonce.runtime.rpc.Endpoint;
 public final class LedgerClient {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TIME_QUERY_TIMEOUT = Duration.ofSeconds(2);
 
     /** A funding operation weighs one item more for each of this many locks, which keeps submissions near 1 MB. */
@@ -63,7 +67,7 @@ public final class LedgerClient {
     private final Environment environment;
     private final NetworkParameters parameters;
     private final LedgerRouting routing;
-    private final Duration retryTimeout;
+    private final PrimaryCaller caller;
 
     public LedgerClient(Environment environment, NetworkDirectory directory) {
         this(environment, directory, DEFAULT_RETRY_TIMEOUT);
@@ -74,7 +78,7 @@ public final class LedgerClient {
         this.environment = environment;
         this.parameters = directory.parameters();
         this.routing = new LedgerRouting(directory);
-        this.retryTimeout = retryTimeout;
+        this.caller = new PrimaryCaller(environment, routing, retryTimeout);
     }
 
     public LedgerRouting getRouting() {
@@ -150,17 +154,18 @@ public final class LedgerClient {
                         LedgerMethods.GET_TIME,
                         nonce,
                         TIME_QUERY_TIMEOUT,
-                        result -> callback.accept(requireValid(result, reply -> reply.verify(parameters, nonce))
-                                .map(reply -> parameters.getBatchTimeMillis(reply.height()))));
+                        result -> callback.accept(
+                                PrimaryCaller.requireValid(result, reply -> reply.verify(parameters, nonce))
+                                        .map(reply -> parameters.getBatchTimeMillis(reply.height()))));
     }
 
     public void getStatus(int partition, Consumer<CallResult<PartitionStatus>> callback) {
-        call(partition, LedgerMethods.GET_STATUS, 0L, callback);
+        caller.call(partition, LedgerMethods.GET_STATUS, 0L, callback);
     }
 
     /** Waits, for as long as the partition answers, until it knows that batch {@code height} is sealed. */
     public void awaitSealed(int partition, long height, Consumer<CallResult<PartitionStatus>> callback) {
-        call(partition, LedgerMethods.GET_STATUS, height, result -> {
+        caller.call(partition, LedgerMethods.GET_STATUS, height, result -> {
             if (result instanceof CallResult.Success<PartitionStatus>(PartitionStatus status)
                     && status.getSealedHeight() < height) {
                 awaitSealed(partition, height, callback);
@@ -177,26 +182,31 @@ public final class LedgerClient {
 
     /** Fails with {@code NOT_FOUND} until the batch is sealed. */
     public void getBatch(int partition, long height, Consumer<CallResult<SealedBatch>> callback) {
-        call(partition, LedgerMethods.GET_BATCH, height, callback);
+        caller.call(partition, LedgerMethods.GET_BATCH, height, callback);
     }
 
     /** Fails with {@code NOT_FOUND} until the batch is sealed. The first page has {@code cursor} 0. */
     public void exportBatch(int partition, long height, int cursor, Consumer<CallResult<ExportPage>> callback) {
-        call(partition, LedgerMethods.EXPORT_BATCH, new PageRequest(height, cursor), callback);
+        caller.call(partition, LedgerMethods.EXPORT_BATCH, new PageRequest(height, cursor), callback);
     }
 
     public void getAccount(PublicKey account, Consumer<CallResult<AccountStatus>> callback) {
-        call(routing.getAccountPartition(account), LedgerMethods.GET_ACCOUNT, account, callback);
+        caller.call(routing.getAccountPartition(account), LedgerMethods.GET_ACCOUNT, account, callback);
     }
 
     /** Asks one partition; {@link MovementReader} merges the answers of all. */
     public void getMovements(int partition, MovementQuery query, Consumer<CallResult<MovementPage>> callback) {
-        call(partition, LedgerMethods.GET_MOVEMENTS, query, callback);
+        caller.callOrFallBack(
+                partition,
+                LedgerMethods.GET_MOVEMENTS_V2,
+                query,
+                reply -> caller.call(partition, LedgerMethods.GET_MOVEMENTS, query, reply),
+                callback);
     }
 
     /** Fails with {@code NOT_FOUND} until the batch that creates the lock has ended. */
     public void getLock(int committeeId, PublicKey owner, Hash lockId, Consumer<CallResult<LockStatus>> callback) {
-        call(routing.getLockPartition(committeeId, owner), LedgerMethods.GET_LOCK, lockId, callback);
+        caller.call(routing.getLockPartition(committeeId, owner), LedgerMethods.GET_LOCK, lockId, callback);
     }
 
     /** Returns the locks of {@code owner} in one committee that are neither fully spent nor reclaimed. */
@@ -206,7 +216,7 @@ public final class LedgerClient {
 
     /** Fails with {@code NOT_FOUND} until the batch is confirmed. */
     public void getLockIds(int partition, long height, int pageIndex, Consumer<CallResult<LockIdPage>> callback) {
-        call(partition, LedgerMethods.GET_LOCK_IDS, new PageRequest(height, pageIndex), callback);
+        caller.call(partition, LedgerMethods.GET_LOCK_IDS, new PageRequest(height, pageIndex), callback);
     }
 
     public void getSpendStatus(Spend spend, Consumer<CallResult<SpendStatus>> callback) {
@@ -219,7 +229,7 @@ public final class LedgerClient {
                         _ -> 1,
                         LedgerMethods.MAX_QUERY_ITEMS,
                         (partition, chunk, onAnswered) ->
-                                call(partition, LedgerMethods.GET_SPEND_STATUSES, chunk, onAnswered),
+                                caller.call(partition, LedgerMethods.GET_SPEND_STATUSES, chunk, onAnswered),
                         callback)
                 .start(environment, routing::getSpendPartition);
     }
@@ -231,7 +241,7 @@ public final class LedgerClient {
                         _ -> 1,
                         LedgerMethods.MAX_LOCK_REFERENCES,
                         (partition, chunk, onAnswered) ->
-                                call(partition, LedgerMethods.GET_SPENT_RANGES, chunk, onAnswered),
+                                caller.call(partition, LedgerMethods.GET_SPENT_RANGES, chunk, onAnswered),
                         callback)
                 .start(environment, routing::getLockPartition);
     }
@@ -242,7 +252,7 @@ public final class LedgerClient {
                         spends,
                         _ -> 1,
                         LedgerMethods.MAX_QUERY_ITEMS,
-                        (partition, chunk, onAnswered) -> call(
+                        (partition, chunk, onAnswered) -> caller.call(
                                 partition,
                                 LedgerMethods.FIND_CONFLICTS,
                                 chunk,
@@ -257,11 +267,11 @@ public final class LedgerClient {
 
     /** Asks one partition, whose copy of the registry is complete up to the last batch. */
     public void getRegistry(int partition, Consumer<CallResult<Registry>> callback) {
-        call(partition, LedgerMethods.GET_REGISTRY, Empty.INSTANCE, callback);
+        caller.call(partition, LedgerMethods.GET_REGISTRY, Empty.INSTANCE, callback);
     }
 
     public void getBond(PublicKey operator, Consumer<CallResult<BondStatus>> callback) {
-        call(LedgerRouting.COORDINATOR_PARTITION, LedgerMethods.GET_BOND, operator, callback);
+        caller.call(LedgerRouting.COORDINATOR_PARTITION, LedgerMethods.GET_BOND, operator, callback);
     }
 
     /**
@@ -269,7 +279,119 @@ public final class LedgerClient {
      * The caller verifies it, and adds the list's size to the index.
      */
     public void pollEvidence(int partition, long firstIndex, Consumer<CallResult<List<Evidence>>> callback) {
-        call(partition, LedgerMethods.POLL_EVIDENCE, firstIndex, callback);
+        caller.call(partition, LedgerMethods.POLL_EVIDENCE, firstIndex, callback);
+    }
+
+    public void getPolicy(Consumer<CallResult<NetworkPolicy>> callback) {
+        getPolicy(LedgerRouting.COORDINATOR_PARTITION, callback);
+    }
+
+    /** Asks one partition, whose copy of the policy is complete up to the last batch. */
+    public void getPolicy(int partition, Consumer<CallResult<NetworkPolicy>> callback) {
+        caller.callOrFallBack(
+                partition,
+                LedgerMethods.GET_POLICY,
+                Empty.INSTANCE,
+                reply -> getRegistry(partition, result -> reply.accept(result.map(NetworkPolicy::fromRegistry))),
+                callback);
+    }
+
+    public void getBondDetails(PublicKey operator, Consumer<CallResult<BondDetails>> callback) {
+        caller.callOrFallBack(
+                LedgerRouting.COORDINATOR_PARTITION,
+                LedgerMethods.GET_BOND_DETAILS,
+                operator,
+                reply -> getBond(operator, result -> reply.accept(result.map(BondDetails::fromStatus))),
+                callback);
+    }
+
+    public void getAccountDetails(PublicKey account, Consumer<CallResult<AccountDetails>> callback) {
+        caller.callOrFallBack(
+                routing.getAccountPartition(account),
+                LedgerMethods.GET_ACCOUNT_DETAILS,
+                account,
+                reply -> getAccount(account, result -> reply.accept(result.map(AccountDetails::fromStatus))),
+                callback);
+    }
+
+    public void getSpendDetails(Spend spend, Consumer<CallResult<SpendDetails>> callback) {
+        getSpendDetails(List.of(spend), result -> callback.accept(result.map(List::getFirst)));
+    }
+
+    public void getSpendDetails(List<Spend> spends, Consumer<CallResult<List<SpendDetails>>> callback) {
+        new PartitionedCall<Spend, SpendDetails>(
+                        spends,
+                        _ -> 1,
+                        LedgerMethods.MAX_QUERY_ITEMS,
+                        (partition, chunk, onAnswered) -> caller.callOrFallBack(
+                                partition,
+                                LedgerMethods.GET_SPEND_DETAILS,
+                                chunk,
+                                reply -> convertStatuses(chunk, SpendDetails::fromStatus, reply),
+                                onAnswered),
+                        callback)
+                .start(environment, routing::getSpendPartition);
+    }
+
+    /** Returns each spend's status, with a verified proof if it is reversed. */
+    public void proveReversals(List<Spend> spends, Consumer<CallResult<List<ReversalStatus>>> callback) {
+        new PartitionedCall<Spend, ReversalStatus>(
+                        spends,
+                        _ -> 1,
+                        LedgerMethods.MAX_PROVEN_SPENDS,
+                        (partition, chunk, onAnswered) -> caller.getSupport(LedgerMethods.PROVE_REVERSALS)
+                                .call(
+                                        routing.getPrimary(partition),
+                                        reply -> fetchReversalProofs(partition, chunk, reply),
+                                        reply -> convertStatuses(
+                                                chunk, (_, status) -> new ReversalStatus(status, null), reply),
+                                        onAnswered),
+                        callback)
+                .start(environment, routing::getSpendPartition);
+    }
+
+    /** Returns the sums over the claims of {@code payee} in all partitions that track them. */
+    public void getClaimTotals(PublicKey payee, Consumer<CallResult<ClaimTotals>> callback) {
+        new PartitionedCall<Integer, ClaimTotals>(
+                        IntStream.range(0, routing.getPartitionCount()).boxed().toList(),
+                        _ -> 1,
+                        1,
+                        (partition, _, onAnswered) -> caller.callOrFallBack(
+                                partition,
+                                LedgerMethods.GET_CLAIM_TOTALS,
+                                payee,
+                                reply -> environment.execute(
+                                        () -> reply.accept(new CallResult.Success<>(ClaimTotals.ZERO))),
+                                result -> onAnswered.accept(result.map(List::of))),
+                        result -> callback.accept(
+                                result.map(totals -> totals.stream().reduce(ClaimTotals.ZERO, ClaimTotals::add))))
+                .start(environment, Integer::intValue);
+    }
+
+    /** Fails with {@code UNKNOWN_METHOD} at an earlier release, where only {@link #getAccount} shows a reversal key. */
+    public void getReversalKeyAccounts(
+            int partition, ReversalKeyQuery query, Consumer<CallResult<ReversalKeyPage>> callback) {
+        caller.call(partition, LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, query, callback);
+    }
+
+    private void fetchReversalProofs(
+            int partition, List<Spend> spends, Consumer<CallResult<List<ReversalStatus>>> callback) {
+        caller.call(
+                partition,
+                LedgerMethods.PROVE_REVERSALS,
+                spends,
+                result ->
+                        callback.accept(PrimaryCaller.requireValid(result, signed -> signed.verify(parameters, spends))
+                                .map(signed -> signed.extractProofs(parameters.networkId(), spends))));
+    }
+
+    private <R> void convertStatuses(
+            List<Spend> spends, BiFunction<Spend, SpendStatus, R> converter, Consumer<CallResult<List<R>>> callback) {
+        getSpendStatuses(
+                spends,
+                result -> callback.accept(result.map(statuses -> IntStream.range(0, spends.size())
+                        .mapToObj(index -> converter.apply(spends.get(index), statuses.get(index)))
+                        .toList())));
     }
 
     private static List<List<Certificate>> matchConflicts(List<Spend> spends, CertificateBundle bundle) {
@@ -285,7 +407,7 @@ public final class LedgerClient {
             OwnerLocksRequest request,
             Map<Lock, LockStatus> collected,
             Consumer<CallResult<List<LockStatus>>> callback) {
-        call(
+        caller.call(
                 routing.getLockPartition(request.committeeId(), request.owner()),
                 LedgerMethods.GET_OWNER_LOCKS,
                 request,
@@ -306,43 +428,11 @@ public final class LedgerClient {
 
     private void submit(
             int partition, Method<byte[], Receipt> method, byte[] submission, Consumer<CallResult<Receipt>> callback) {
-        call(
+        caller.call(
                 partition,
                 method,
                 submission,
-                result -> callback.accept(requireValid(result, receipt -> receipt.verify(parameters, submission))));
-    }
-
-    private static <R> CallResult<R> requireValid(CallResult<R> result, Predicate<R> hasValidSignature) {
-        return result instanceof CallResult.Success<R>(R value) && !hasValidSignature.test(value)
-                ? new CallResult.Failure<>(ErrorCode.MALFORMED, "the ledger's signature is invalid")
-                : result;
-    }
-
-    private <Q, R> void call(int partition, Method<Q, R> method, Q request, Consumer<CallResult<R>> callback) {
-        attemptCall(
-                routing.getPrimary(partition),
-                EncodedRequest.of(method, request),
-                environment.getMonotonicMillis() + retryTimeout.toMillis(),
-                new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1), environment.getRandom()),
-                callback);
-    }
-
-    private <R> void attemptCall(
-            Endpoint endpoint,
-            EncodedRequest<R> request,
-            long deadlineMillis,
-            Backoff backoff,
-            Consumer<CallResult<R>> callback) {
-        environment.getNetwork().call(endpoint, request, ATTEMPT_TIMEOUT, result -> {
-            if (result instanceof CallResult.Failure<R> failure
-                    && failure.code().isRetryable()
-                    && environment.getMonotonicMillis() < deadlineMillis) {
-                environment.schedule(
-                        backoff.nextDelay(), () -> attemptCall(endpoint, request, deadlineMillis, backoff, callback));
-            } else {
-                callback.accept(result);
-            }
-        });
+                result -> callback.accept(
+                        PrimaryCaller.requireValid(result, receipt -> receipt.verify(parameters, submission))));
     }
 }

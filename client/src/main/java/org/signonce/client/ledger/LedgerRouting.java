@@ -47,7 +47,9 @@ public record LedgerRouting(NetworkDirectory directory) {
                     Operation.RegisterReversalKey _,
                     Operation.RegisterOperator _,
                     Operation.RegisterCommittee _,
-                    Operation.RetireCommittee _ -> COORDINATOR_PARTITION;
+                    Operation.RetireCommittee _,
+                    Operation.SetMinQuorumOverlap _,
+                    Operation.SetMinBond _ -> COORDINATOR_PARTITION;
         };
     }
 

@@ -77,6 +77,7 @@ final class OperationRunner {
                 runAsIssuer(signed, () -> registerOperator(signed, registration.operator()));
             case Operation.RegisterCommittee registration ->
                 runAsIssuer(signed, () -> registerCommittee(signed, registration.committee()));
+            case Operation.SetMinQuorumOverlap _, Operation.SetMinBond _ -> batch.decide(Outcome.INVALID_TERMS);
             case Operation.RetireCommittee retirement ->
                 runAsIssuer(signed, () -> retireCommittee(signed, retirement.committeeId()));
         };

@@ -15,9 +15,9 @@ import org.signonce.protocol.crypto.PublicKey;
 /**
  * One credit or debit of an account.
  *
- * @param amount positive; {@code kind} gives the direction
+ * @param amount positive, or 0 for a claim that the locks paid nothing of; {@code kind} gives the direction
  * @param reference the ID of the spend, operation or lock that caused it
- * @param spend present exactly for a {@code PAYMENT}
+ * @param spend present exactly for a {@code PAYMENT} and a {@code CLAIMED_PAYMENT}
  */
 public record AccountMovement(
         Kind kind, long amount, Hash reference, @Nullable Spend spend) {
@@ -35,7 +35,9 @@ public record AccountMovement(
         TRANSFER_RECEIVED(true),
         LOCKS_FUNDED(false),
         BOND_POSTED(false),
-        BOND_RELEASED(true);
+        BOND_RELEASED(true),
+        /** A payment that overlaps settled coins. The amount is what its locks paid; the rest is a claim. */
+        CLAIMED_PAYMENT(true);
 
         private static final List<Kind> BY_ID = List.of(values());
 
@@ -44,16 +46,24 @@ public record AccountMovement(
         Kind(boolean isCredit) {
             this.isCredit = isCredit;
         }
+
+        private boolean hasSpend() {
+            return this == PAYMENT || this == CLAIMED_PAYMENT;
+        }
     }
 
     public AccountMovement {
-        if ((spend != null) != (kind == Kind.PAYMENT)) {
+        if ((spend != null) != kind.hasSpend()) {
             throw new IllegalArgumentException("kind %s does not match spend %s".formatted(kind, spend));
         }
     }
 
     public static AccountMovement ofPayment(Spend spend) {
         return new AccountMovement(Kind.PAYMENT, spend.amount(), spend.id(), spend);
+    }
+
+    public static AccountMovement ofClaimedPayment(Spend spend, long lockPaidAmount) {
+        return new AccountMovement(Kind.CLAIMED_PAYMENT, lockPaidAmount, spend.id(), spend);
     }
 
     public static AccountMovement of(Kind kind, long amount, Hash reference) {
@@ -63,16 +73,22 @@ public record AccountMovement(
     /** Reads a movement of {@code account}, which the encoding omits. */
     public static AccountMovement readFrom(ByteReader reader, PublicKey account) {
         Kind kind = Kind.BY_ID.get(reader.readBoundedInt("movement kind", Kind.BY_ID.size() - 1));
-        if (kind != Kind.PAYMENT) {
+        if (!kind.hasSpend()) {
             return of(kind, reader.readVarint(), Hash.readFrom(reader));
         }
-        return ofPayment(new Spend(
+        Spend spend = new Spend(
                 reader.getNetworkId(),
                 PublicKey.readFrom(reader),
                 Committee.readId(reader),
                 reader.readList("input count", Spend.MAX_INPUTS, Input::readFrom),
                 new Payee.Account(account),
-                PaymentId.readFrom(reader)));
+                PaymentId.readFrom(reader));
+        return kind == Kind.PAYMENT ? ofPayment(spend) : ofClaimedPayment(spend, reader.readVarint());
+    }
+
+    /** Returns the same change of the balance in a kind that {@link LedgerMethods#GET_MOVEMENTS} may emit. */
+    public AccountMovement toVersion1() {
+        return kind == Kind.CLAIMED_PAYMENT ? of(Kind.CLAIM_PAID, amount, reference) : this;
     }
 
     /** Returns the change of the account's balance. */
@@ -87,6 +103,9 @@ public record AccountMovement(
         } else {
             writer.write(spend.owner()).writeVarint(spend.committeeId());
             writer.writeList(spend.inputs()).write(spend.paymentId());
+            if (kind == Kind.CLAIMED_PAYMENT) {
+                writer.writeVarint(amount);
+            }
         }
     }
 }

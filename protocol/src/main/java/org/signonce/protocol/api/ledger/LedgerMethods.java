@@ -27,6 +27,8 @@ public final class LedgerMethods {
 
     public static final int MAX_LOCK_REFERENCES = 256;
 
+    public static final int MAX_PROVEN_SPENDS = 256;
+
     /** The longest time for which the ledger holds a long poll. */
     public static final Duration MAX_POLL_DURATION = Duration.ofSeconds(5);
 
@@ -115,6 +117,43 @@ public final class LedgerMethods {
             "get_spent_ranges",
             Codec.of(LockReference::readFrom).toListCodec("lock count", MAX_LOCK_REFERENCES),
             Codec.of(IntervalSet::readFrom).toListCodec("lock count", MAX_LOCK_REFERENCES));
+
+    /** Any partition answers, with its copy as of the last batch. */
+    public static final Method<Empty, NetworkPolicy> GET_POLICY =
+            define(325, "get_policy", Empty.CODEC, Codec.of(NetworkPolicy::readFrom));
+
+    public static final Method<PublicKey, BondDetails> GET_BOND_DETAILS =
+            define(326, "get_bond_details", PublicKey.CODEC, Codec.of(BondDetails::readFrom));
+
+    public static final Method<PublicKey, AccountDetails> GET_ACCOUNT_DETAILS =
+            define(327, "get_account_details", PublicKey.CODEC, Codec.of(AccountDetails::readFrom));
+
+    public static final Method<List<Spend>, List<SpendDetails>> GET_SPEND_DETAILS = define(
+            328,
+            "get_spend_details",
+            SPENDS,
+            Codec.of(SpendDetails::readFrom).toListCodec("status count", MAX_QUERY_ITEMS));
+
+    /** Like {@link #GET_MOVEMENTS}, with the kind {@code CLAIMED_PAYMENT}. */
+    public static final Method<MovementQuery, MovementPage> GET_MOVEMENTS_V2 =
+            define(329, "get_movements_v2", Codec.of(MovementQuery::readFrom), Codec.of(MovementPage::readFrom));
+
+    /** Takes a payee. Every partition holds the claims of its own spends. */
+    public static final Method<PublicKey, ClaimTotals> GET_CLAIM_TOTALS =
+            define(330, "get_claim_totals", PublicKey.CODEC, Codec.of(ClaimTotals::readFrom));
+
+    public static final Method<List<Spend>, SignedStatuses> PROVE_REVERSALS = define(
+            331,
+            "prove_reversals",
+            Codec.of(Spend::readFrom).toListCodec("spend count", MAX_PROVEN_SPENDS),
+            Codec.of(SignedStatuses::readFrom));
+
+    /** Any partition answers. */
+    public static final Method<ReversalKeyQuery, ReversalKeyPage> GET_REVERSAL_KEY_ACCOUNTS = define(
+            332,
+            "get_reversal_key_accounts",
+            Codec.of(ReversalKeyQuery::readFrom),
+            Codec.of(ReversalKeyPage::readFrom));
 
     private LedgerMethods() {}
 

@@ -29,6 +29,9 @@ public sealed interface Operation extends Encodable {
             case RegisterOperator.TAG -> new RegisterOperator(OperatorRecord.readFrom(reader));
             case RegisterCommittee.TAG -> new RegisterCommittee(Committee.readFrom(reader));
             case RetireCommittee.TAG -> new RetireCommittee(Committee.readId(reader));
+            case SetMinQuorumOverlap.TAG ->
+                new SetMinQuorumOverlap(reader.readBoundedInt("quorum overlap", Integer.MAX_VALUE));
+            case SetMinBond.TAG -> new SetMinBond(reader.readVarint());
             default -> throw new DecodeException("unknown operation tag " + tag);
         };
     }
@@ -144,7 +147,7 @@ public sealed interface Operation extends Encodable {
         }
     }
 
-    /** Credits an operator's account with its bond, once all its committees are retired. The issuer signs. */
+    /** Returns an operator's bond to its payers, once all its committees are retired. The issuer signs. */
     record ReleaseBond(PublicKey operator) implements Operation {
         private static final int TAG = 8;
 
@@ -195,6 +198,34 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeVarint(committeeId);
+        }
+    }
+
+    /** Raises the floor on 2k - n from the next batch on. The issuer signs. */
+    record SetMinQuorumOverlap(int quorumOverlap) implements Operation {
+        private static final int TAG = 13;
+
+        public SetMinQuorumOverlap {
+            Arguments.requirePositive("quorumOverlap", quorumOverlap);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(quorumOverlap);
+        }
+    }
+
+    /** Sets the least bond of each member of a committee from the next batch on. The issuer signs. */
+    record SetMinBond(long amount) implements Operation {
+        private static final int TAG = 14;
+
+        public SetMinBond {
+            Arguments.requireNonNegative("amount", amount);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(amount);
         }
     }
 }

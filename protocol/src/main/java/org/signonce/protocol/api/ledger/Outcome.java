@@ -18,9 +18,9 @@ public enum Outcome implements Encodable {
     SETTLED_TO_ACCOUNT(3),
     /** The inputs are spent. The spend was voided earlier, so the owner's account receives the amount. */
     RETURNED(4),
-    /** An input overlaps a settled spend. The amount is a claim against the equivocators' bonds. */
+    /** An input overlaps a settled spend. Live locks pay the other coins, and the rest is a claim against bonds. */
     CLAIMED(5),
-    /** An input overlaps a settled spend, and the spend was voided earlier: it yields evidence but no claim. */
+    /** An input overlaps a settled spend, and the spend was voided earlier: its other coins return to the owner. */
     CLAIM_VOIDED(6),
     /** A reversal that arrived before the payee was credited. A later certificate credits the owner. */
     VOIDED(7),
@@ -38,8 +38,12 @@ public enum Outcome implements Encodable {
     WRONG_PARTITION(39),
     /** The signer lacks the authority, or its reversal key has not yet reached this partition. */
     UNAUTHORIZED(40),
+    /** The available balance does not cover a debit, or a refund after the reversal window. */
     INSUFFICIENT_FUNDS(41),
-    /** The committee of a new lock is unknown or retired, or the fallback time has passed or is too distant. */
+    /**
+     * The committee of a new lock is not open, or the fallback time has passed or is too distant. Also a new committee
+     * that is below the policy, and a change of the policy that the ledger does not permit.
+     */
     INVALID_TERMS(42),
     ALREADY_REGISTERED(43),
     UNKNOWN_OPERATOR(44),
@@ -49,7 +53,7 @@ public enum Outcome implements Encodable {
     NOT_SETTLED(46),
     /** A reversal or refund names a spend to a new lock. */
     IRREVERSIBLE(47),
-    /** The operator is convicted, or a lock of one of its committees may still be spendable. */
+    /** A claim against the bond is pending, or a lock of one of the operator's committees may still be spendable. */
     BOND_FROZEN(48),
     INVALID_EVIDENCE(49),
     /** An earlier refund of the spend has the same nonce and another amount. */

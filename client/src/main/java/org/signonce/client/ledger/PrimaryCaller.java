@@ -1,0 +1,83 @@
+package org.signonce.client.ledger;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Backoff;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.MethodSupport;
+
+/** Sends requests to the primaries of the ledger, with retries and with fallbacks for earlier releases. */
+final class PrimaryCaller {
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Environment environment;
+    private final LedgerRouting routing;
+    private final Duration retryTimeout;
+    private final Map<Integer, MethodSupport> supportByMethodId = new HashMap<>();
+
+    PrimaryCaller(Environment environment, LedgerRouting routing, Duration retryTimeout) {
+        this.environment = environment;
+        this.routing = routing;
+        this.retryTimeout = retryTimeout;
+    }
+
+    /** Calls {@code method}, or sends {@code fallback} if the partition runs a release that lacks it. */
+    <Q, R> void callOrFallBack(
+            int partition,
+            Method<Q, R> method,
+            Q request,
+            MethodSupport.Call<R> fallback,
+            Consumer<CallResult<R>> callback) {
+        getSupport(method)
+                .call(
+                        routing.getPrimary(partition),
+                        reply -> call(partition, method, request, reply),
+                        fallback,
+                        callback);
+    }
+
+    MethodSupport getSupport(Method<?, ?> method) {
+        return supportByMethodId.computeIfAbsent(method.id(), _ -> new MethodSupport(environment));
+    }
+
+    static <R> CallResult<R> requireValid(CallResult<R> result, Predicate<R> hasValidSignature) {
+        return result instanceof CallResult.Success<R>(R value) && !hasValidSignature.test(value)
+                ? new CallResult.Failure<>(ErrorCode.MALFORMED, "the ledger's signature is invalid")
+                : result;
+    }
+
+    <Q, R> void call(int partition, Method<Q, R> method, Q request, Consumer<CallResult<R>> callback) {
+        attemptCall(
+                routing.getPrimary(partition),
+                EncodedRequest.of(method, request),
+                environment.getMonotonicMillis() + retryTimeout.toMillis(),
+                new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1), environment.getRandom()),
+                callback);
+    }
+
+    private <R> void attemptCall(
+            Endpoint endpoint,
+            EncodedRequest<R> request,
+            long deadlineMillis,
+            Backoff backoff,
+            Consumer<CallResult<R>> callback) {
+        environment.getNetwork().call(endpoint, request, ATTEMPT_TIMEOUT, result -> {
+            if (result instanceof CallResult.Failure<R> failure
+                    && failure.code().isRetryable()
+                    && environment.getMonotonicMillis() < deadlineMillis) {
+                environment.schedule(
+                        backoff.nextDelay(), () -> attemptCall(endpoint, request, deadlineMillis, backoff, callback));
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+}

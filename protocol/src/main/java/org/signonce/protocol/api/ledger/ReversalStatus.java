@@ -1,0 +1,10 @@
+package org.signonce.protocol.api.ledger;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A spend's status with the proof of its reversal.
+ *
+ * @param proof null if the spend is not reversed, or if its partition runs a release that signs no proofs
+ */
+public record ReversalStatus(SpendStatus status, @Nullable ReversalProof proof) {}
