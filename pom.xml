@@ -9,6 +9,7 @@
   <description>A payment network in which k of n guarantors make a transfer safe to accept.</description>
 
   <modules>
+    <module>ed25519</module>
     <module>protocol</module>
     <module>runtime</module>
     <module>runtime-simulated</module>
@@ -29,6 +30,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <test.timeout>15m</test.timeout>
     <ratis.version>3.3.1</ratis.version>
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.options>
   </properties>
@@ -154,6 +156,13 @@
           <!-- One test JVM per 10 cores, and at least one: a test may start a cluster of 30 processes. -->
           <forkCount>0.1C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <properties>
+            <!-- Every test and life cycle method has this timeout. A separate thread also ends a busy loop. -->
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = ${test.timeout}
+              junit.jupiter.execution.timeout.thread.mode.default = separate_thread
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <plugin>

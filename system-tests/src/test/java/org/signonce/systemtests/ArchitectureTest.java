@@ -28,16 +28,17 @@ class ArchitectureTest {
     /** No server may depend on testkit, which holds all dishonest behavior, and the checker shares no code at all. */
     @ParameterizedTest
     @CsvSource({
-        "protocol, protocol",
-        "runtime, protocol runtime",
-        "client, protocol runtime client",
-        "guarantor, protocol runtime client guarantor",
-        "ledger, protocol runtime client ledger",
-        "watchtower, protocol runtime client watchtower",
-        "gateway, protocol runtime client gateway",
-        "cluster, protocol runtime client guarantor ledger watchtower gateway cluster",
+        "ed25519, ed25519",
+        "protocol, ed25519 protocol",
+        "runtime, ed25519 protocol runtime",
+        "client, ed25519 protocol runtime client",
+        "guarantor, ed25519 protocol runtime client guarantor",
+        "ledger, ed25519 protocol runtime client ledger",
+        "watchtower, ed25519 protocol runtime client watchtower",
+        "gateway, ed25519 protocol runtime client gateway",
+        "cluster, ed25519 protocol runtime client guarantor ledger watchtower gateway cluster",
         "checker, checker",
-        "testkit, protocol runtime client guarantor ledger watchtower gateway cluster checker testkit"
+        "testkit, ed25519 protocol runtime client guarantor ledger watchtower gateway cluster checker testkit"
     })
     void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {
         noClasses()

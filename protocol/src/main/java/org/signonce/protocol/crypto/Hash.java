@@ -7,14 +7,14 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ed25519.Encoding;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Encodable;
 
 /** 32 bytes, held as four big-endian words and ordered as unsigned bytes. */
-public record Hash(long word0, long word1, long word2, long word3) implements Encodable, Comparable<Hash> {
-    public static final int BYTES = 32;
+public record Hash(long word0, long word1, long word2, long word3) implements Encoding, Encodable, Comparable<Hash> {
     public static final Hash ZERO = new Hash(0, 0, 0, 0);
     public static final Codec<Hash> CODEC = Codec.of(Hash::readFrom);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -35,10 +35,15 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
         return fromBytes(Hex.parse("hash", hex, BYTES), 0);
     }
 
+    static Hash copyOf(Encoding encoding) {
+        return new Hash(encoding.word0(), encoding.word1(), encoding.word2(), encoding.word3());
+    }
+
     public static Hash createRandom(RandomGenerator random) {
         return new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
     }
 
+    @Override
     public void copyTo(byte[] bytes, int offset) {
         LONG.set(bytes, offset, word0);
         LONG.set(bytes, offset + 8, word1);

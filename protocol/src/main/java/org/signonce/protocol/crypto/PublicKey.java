@@ -1,5 +1,6 @@
 package org.signonce.protocol.crypto;
 
+import org.signonce.ed25519.PointEncodings;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;

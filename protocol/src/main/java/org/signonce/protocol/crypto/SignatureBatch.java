@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ed25519.VectorBatchVerifier;
 
 /** Verifies many signatures together. Each result equals that of {@link PublicKey#verify}. Not thread-safe. */
 public final class SignatureBatch {
@@ -55,13 +56,15 @@ public final class SignatureBatch {
 
     private void proveValid(boolean[] proven, ObjIntConsumer<SignatureHint> hintConsumer) {
         int chunkCount = Math.ceilDiv(proven.length, VectorBatchVerifier.MAX_BATCH_SIZE);
-        int chunkSize = Math.ceilDiv(proven.length, chunkCount * VectorField.LANES) * VectorField.LANES;
+        int chunkSize = Math.ceilDiv(proven.length, chunkCount * VectorBatchVerifier.LANE_COUNT)
+                * VectorBatchVerifier.LANE_COUNT;
         for (int start = 0; start < proven.length; start += chunkSize) {
             int firstIndex = start;
             boolean[] chunk = VERIFIER.get()
                     .proveValid(
                             entries.subList(start, Math.min(start + chunkSize, proven.length)),
-                            (hint, index) -> hintConsumer.accept(hint, firstIndex + index));
+                            (index, keyX, commitmentX) ->
+                                    hintConsumer.accept(SignatureHint.of(keyX, commitmentX), firstIndex + index));
             System.arraycopy(chunk, 0, proven, start, chunk.length);
         }
     }

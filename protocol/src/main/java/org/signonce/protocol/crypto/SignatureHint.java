@@ -1,5 +1,6 @@
 package org.signonce.protocol.crypto;
 
+import org.signonce.ed25519.Encoding;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -9,6 +10,10 @@ import org.signonce.protocol.codec.Encodable;
  * a third of its work. It checks them against the curve equation, so a wrong hint costs time and never changes a result.
  */
 public record SignatureHint(Hash keyX, Hash commitmentX) implements Encodable {
+    static SignatureHint of(Encoding keyX, Encoding commitmentX) {
+        return new SignatureHint(Hash.copyOf(keyX), Hash.copyOf(commitmentX));
+    }
+
     public static SignatureHint readFrom(ByteReader reader) {
         return new SignatureHint(Hash.readFrom(reader), Hash.readFrom(reader));
     }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.signonce.ed25519.VectorBatchVerifier;
 
 /**
  * Decides whether this process uses {@link VectorBatchVerifier}. Vector API code is hundreds of times slower until the

@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.ed25519.VectorBatchVerifier;
 
 /** Checks the published signature vectors in child JVMs that select other providers and vector widths. */
 class PlatformVariantsTest {

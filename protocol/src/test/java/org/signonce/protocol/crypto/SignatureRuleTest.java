@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.signonce.ed25519.VectorBatchVerifier;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.ReferenceCurve.Point;
 
@@ -180,7 +181,8 @@ class SignatureRuleTest {
     void computedHintsProveExactlyTheValidEdgeCases() {
         for (Case edge : createEdgeCases()) {
             List<SignatureHint> hints = new ArrayList<>();
-            verifier.proveValid(List.of(edge.entry), (hint, _) -> hints.add(hint));
+            verifier.proveValid(
+                    List.of(edge.entry), (_, keyX, commitmentX) -> hints.add(SignatureHint.of(keyX, commitmentX)));
             assertThat(hints.isEmpty() && edge.expected).as(edge.name).isFalse();
             SignatureHint hint = hints.isEmpty() ? new SignatureHint(Hash.ZERO, Hash.ZERO) : hints.getFirst();
             assertThat(verifier.proveValid(List.of(withHint(edge.entry, hint)))[0])
@@ -193,7 +195,7 @@ class SignatureRuleTest {
     void aWrongHintProvesNothingAndDoesNotChangeTheResult() {
         SignedDigest entry = createValid();
         List<SignatureHint> hints = new ArrayList<>();
-        verifier.proveValid(List.of(entry), (hint, _) -> hints.add(hint));
+        verifier.proveValid(List.of(entry), (_, keyX, commitmentX) -> hints.add(SignatureHint.of(keyX, commitmentX)));
         SignatureBatch batch = new SignatureBatch();
         for (int bit = 0; bit < 2 * 256; bit++) {
             byte[] bytes = hints.getFirst().encode();
@@ -219,7 +221,8 @@ class SignatureRuleTest {
                 .encode();
         List<SignatureHint> hints = new ArrayList<>();
         verifier.proveValid(
-                List.of(ReferenceCurve.sign(secret, key, nonce, commitment, Hash.ZERO)), (hint, _) -> hints.add(hint));
+                List.of(ReferenceCurve.sign(secret, key, nonce, commitment, Hash.ZERO)),
+                (_, keyX, commitmentX) -> hints.add(SignatureHint.of(keyX, commitmentX)));
 
         SignedDigest forged = ReferenceCurve.sign(secret, key, nonce, negatedCommitment, Hash.ZERO);
         assertThat(verifier.proveValid(List.of(withHint(forged, hints.getFirst()))))
@@ -244,12 +247,13 @@ class SignatureRuleTest {
 
     @Test
     void rejectsErrorsThatCancelInAnUnweightedSum() {
-        List<SignedDigest> entries = new ArrayList<>(
-                Stream.generate(this::createValid).limit(VectorField.LANES + 1).toList());
+        List<SignedDigest> entries = new ArrayList<>(Stream.generate(this::createValid)
+                .limit(VectorBatchVerifier.LANE_COUNT + 1)
+                .toList());
         entries.set(0, addToScalar(entries.getFirst(), BigInteger.ONE));
-        entries.set(VectorField.LANES, addToScalar(entries.getLast(), BigInteger.ONE.negate()));
+        entries.set(VectorBatchVerifier.LANE_COUNT, addToScalar(entries.getLast(), BigInteger.ONE.negate()));
         boolean[] proven = verifier.proveValid(entries);
-        assertThat(List.of(proven[0], proven[VectorField.LANES])).containsOnly(false);
+        assertThat(List.of(proven[0], proven[VectorBatchVerifier.LANE_COUNT])).containsOnly(false);
     }
 
     @Test

@@ -1,4 +1,4 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the limb arithmetic with {@link BigInteger} on random values and on runs of extreme bytes. */
 class ScalarsTest {
+    private static final BigInteger ORDER =
+            BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
     private static final byte[] EXTREME_BYTES = {0, -1, 0x7f, -0x80, 0x08, 0x77};
 
     private final Random random = new Random(252);
@@ -22,6 +24,18 @@ class ScalarsTest {
             bytes[length - 1] = EXTREME_BYTES[random.nextInt(EXTREME_BYTES.length)];
         }
         return bytes;
+    }
+
+    private static byte[] reverseBytes(byte[] bytes) {
+        byte[] reversed = new byte[bytes.length];
+        for (int index = 0; index < bytes.length; index++) {
+            reversed[index] = bytes[bytes.length - 1 - index];
+        }
+        return reversed;
+    }
+
+    private static byte[] encodeLittleEndian(BigInteger value) {
+        return Arrays.copyOf(reverseBytes(value.toByteArray()), Encoding.BYTES);
     }
 
     private static BigInteger sumDigits(long[] value, int digitBits, int bitCount) {
@@ -41,16 +55,16 @@ class ScalarsTest {
             byte[] challenge = drawBytes(round % 2 == 0 ? 64 : 32);
             byte[] weight = drawBytes(16);
             int digitBits = random.nextInt(3, 9);
-            BigInteger expectedWeight = new BigInteger(org.bouncycastle.util.Arrays.reverse(weight));
+            BigInteger expectedWeight = new BigInteger(reverseBytes(weight));
             long[] weightLimbs = Scalars.parseSigned(weight, 0, weight.length);
             long[] product =
                     Scalars.reduce(Scalars.multiply(Scalars.parse(challenge, 0, challenge.length), weightLimbs));
 
             assertThat(sumDigits(weightLimbs, digitBits, 128)).isEqualTo(expectedWeight);
-            assertThat(sumDigits(product, digitBits, Scalars.REDUCED_BITS).mod(ReferenceCurve.ORDER))
-                    .isEqualTo(ReferenceCurve.fromLittleEndian(challenge)
+            assertThat(sumDigits(product, digitBits, Scalars.REDUCED_BITS).mod(ORDER))
+                    .isEqualTo(new BigInteger(1, reverseBytes(challenge))
                             .multiply(expectedWeight)
-                            .mod(ReferenceCurve.ORDER));
+                            .mod(ORDER));
         }
     }
 
@@ -61,13 +75,10 @@ class ScalarsTest {
 
     @Test
     void onlyScalarsBelowTheGroupOrderAreCanonical() {
-        assertThat(Scalars.isCanonical(
-                        ReferenceCurve.toLittleEndian(ReferenceCurve.ORDER).encode()))
-                .isFalse();
+        assertThat(Scalars.isCanonical(encodeLittleEndian(ORDER))).isFalse();
         for (int bit = 0; bit < 256; bit++) {
-            assertThat(Scalars.isCanonical(ReferenceCurve.toLittleEndian(ReferenceCurve.ORDER.flipBit(bit))
-                            .encode()))
-                    .isEqualTo(ReferenceCurve.ORDER.testBit(bit));
+            assertThat(Scalars.isCanonical(encodeLittleEndian(ORDER.flipBit(bit))))
+                    .isEqualTo(ORDER.testBit(bit));
         }
     }
 }

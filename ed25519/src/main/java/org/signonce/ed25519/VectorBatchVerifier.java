@@ -1,16 +1,14 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
-import static org.signonce.protocol.crypto.VectorField.LANES;
+import static org.signonce.ed25519.VectorField.LANES;
 
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.Arguments;
 
 /**
  * Proves many Ed25519 signatures valid at once, by checking
@@ -20,56 +18,60 @@ import org.signonce.protocol.Arguments;
  * with secret random 128-bit weights z. A set that holds an invalid signature passes with probability 2^-128. A set that
  * fails is halved, so that few valid signatures stay unproven. Not thread-safe.
  */
-final class VectorBatchVerifier {
+public final class VectorBatchVerifier {
+    /** A batch of a multiple of this size wastes no vector lane. */
+    public static final int LANE_COUNT = LANES;
+
     /** The points of this many signatures (300 kB) fit in a second-level cache. */
-    static final int MAX_BATCH_SIZE = 1024;
+    public static final int MAX_BATCH_SIZE = 1024;
 
     /** A failed set of at most this size is left to single verification. */
-    static final int MAX_UNPROVEN_SIZE = 12;
+    public static final int MAX_UNPROVEN_SIZE = 12;
 
-    private static final Hash BASE_POINT =
-            Hash.fromHex("5866666666666666666666666666666666666666666666666666666666666666");
+    private static final Encoding BASE_POINT =
+            Encoding.parseHex("5866666666666666666666666666666666666666666666666666666666666666");
     private static final int BASE_POINT_INDEX = 2 * MAX_BATCH_SIZE;
     private static final int WEIGHT_BYTES = 16;
 
     /** A well-formed signature's share of the equation; {@code baseScalar} is z * S. */
     private record Equation(int index, BucketSum.Term commitment, BucketSum.Term key, long[] baseScalar) {}
 
-    private final SecureRandom random = createRandom();
-    private final MessageDigest sha512 = Hasher.createDigest("SHA-512");
+    private final SecureRandom random;
+    private final MessageDigest sha512;
     private final PointDecoder decoder = new PointDecoder();
     private final VectorPoint commitments = new VectorPoint();
     private final VectorPoint keys = new VectorPoint();
-    private final Hash[] commitmentEncodings = new Hash[LANES];
-    private final Hash[] keyEncodings = new Hash[LANES];
-    private final @Nullable Hash[] commitmentHints = new Hash[LANES];
-    private final @Nullable Hash[] keyHints = new Hash[LANES];
+    private final Encoding[] commitmentEncodings = new Encoding[LANES];
+    private final Encoding[] keyEncodings = new Encoding[LANES];
+    private final @Nullable Encoding[] commitmentHints = new Encoding[LANES];
+    private final @Nullable Encoding[] keyHints = new Encoding[LANES];
     private final PointTable points = new PointTable(BASE_POINT_INDEX + LANES);
     private final BucketSum bucketSum = new BucketSum(points);
 
-    VectorBatchVerifier() {
+    public VectorBatchVerifier() {
+        try {
+            // The default generator serializes all threads of the process on one lock.
+            random = SecureRandom.getInstance("DRBG");
+            sha512 = MessageDigest.getInstance("SHA-512", "SUN");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK lacks DRBG or SHA-512", e);
+        }
         Arrays.fill(keyEncodings, BASE_POINT);
         decoder.decode(keyEncodings, keyHints, keys);
         points.storePoints(BASE_POINT_INDEX, keys);
     }
 
-    /** The default generator serializes all threads of the process on one lock. */
-    private static SecureRandom createRandom() {
-        try {
-            return SecureRandom.getInstance("DRBG");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("the JDK lacks DRBG", e);
-        }
-    }
-
     /** Returns true for each signature that is proven valid. False means invalid, or close to an invalid one. */
-    boolean[] proveValid(List<SignedDigest> signatures) {
-        return proveValid(signatures, (_, _) -> {});
+    public boolean[] proveValid(List<? extends BatchEntry> signatures) {
+        return proveValid(signatures, (_, _, _) -> {});
     }
 
     /** Also passes a hint, with its index, for each well-formed signature that came without one. */
-    boolean[] proveValid(List<SignedDigest> signatures, ObjIntConsumer<SignatureHint> hintConsumer) {
-        Arguments.requireInRange("signature count", signatures.size(), 1, MAX_BATCH_SIZE);
+    public boolean[] proveValid(List<? extends BatchEntry> signatures, HintConsumer hintConsumer) {
+        if (signatures.isEmpty() || signatures.size() > MAX_BATCH_SIZE) {
+            throw new IllegalArgumentException(
+                    "signature count must be in [1, %d], got %d".formatted(MAX_BATCH_SIZE, signatures.size()));
+        }
         byte[] weights = new byte[signatures.size() * WEIGHT_BYTES];
         random.nextBytes(weights);
         List<Equation> equations = new ArrayList<>(signatures.size());
@@ -77,13 +79,11 @@ final class VectorBatchVerifier {
             int invalidLanes = loadPoints(signatures, first);
             for (int lane = 0; lane < Math.min(LANES, signatures.size() - first); lane++) {
                 if ((invalidLanes >> lane & 1) == 0) {
-                    SignedDigest entry = signatures.get(first + lane);
+                    BatchEntry entry = signatures.get(first + lane);
                     addEquation(entry, first + lane, weights, equations);
-                    if (entry.hint() == null) {
-                        hintConsumer.accept(
-                                new SignatureHint(
-                                        FieldLanes.encode(keys.x, lane), FieldLanes.encode(commitments.x, lane)),
-                                first + lane);
+                    if (entry.getKeyHint() == null) {
+                        hintConsumer.acceptHint(
+                                first + lane, FieldLanes.encode(keys.x, lane), FieldLanes.encode(commitments.x, lane));
                     }
                 }
             }
@@ -96,14 +96,13 @@ final class VectorBatchVerifier {
     }
 
     /** Decodes the points of the {@code LANES} signatures from {@code first} on, and returns the mask of those that fail. */
-    private int loadPoints(List<SignedDigest> signatures, int first) {
+    private int loadPoints(List<? extends BatchEntry> signatures, int first) {
         for (int lane = 0; lane < LANES; lane++) {
-            SignedDigest entry = signatures.get(Math.min(first + lane, signatures.size() - 1));
-            SignatureHint hint = entry.hint();
-            commitmentEncodings[lane] = entry.signature().commitment();
-            keyEncodings[lane] = entry.key().point();
-            commitmentHints[lane] = hint == null ? null : hint.commitmentX();
-            keyHints[lane] = hint == null ? null : hint.keyX();
+            BatchEntry entry = signatures.get(Math.min(first + lane, signatures.size() - 1));
+            commitmentEncodings[lane] = entry.getCommitment();
+            keyEncodings[lane] = entry.getKeyPoint();
+            commitmentHints[lane] = entry.getCommitmentHint();
+            keyHints[lane] = entry.getKeyHint();
         }
         int invalidLanes = decoder.decode(commitmentEncodings, commitmentHints, commitments)
                 | decoder.decode(keyEncodings, keyHints, keys);
@@ -113,25 +112,26 @@ final class VectorBatchVerifier {
     }
 
     /** Adds nothing if the signature is not canonical. */
-    private void addEquation(SignedDigest entry, int index, byte[] weights, List<Equation> equations) {
-        byte[] scalar = entry.signature().scalar().encode();
-        if (PointEncodings.isCanonical(entry.signature().commitment()) && Scalars.isCanonical(scalar)) {
+    private void addEquation(BatchEntry entry, int index, byte[] weights, List<Equation> equations) {
+        byte[] scalar = new byte[Encoding.BYTES];
+        entry.getScalar().copyTo(scalar, 0);
+        if (PointEncodings.isCanonical(entry.getCommitment()) && Scalars.isCanonical(scalar)) {
             long[] weight = Scalars.parseSigned(weights, index * WEIGHT_BYTES, WEIGHT_BYTES);
             long[] keyScalar = Scalars.reduce(Scalars.multiply(computeChallenge(entry), weight));
             equations.add(new Equation(
                     index,
                     new BucketSum.Term(index, weight, WEIGHT_BYTES * Byte.SIZE),
                     new BucketSum.Term(MAX_BATCH_SIZE + index, keyScalar, Scalars.REDUCED_BITS),
-                    Scalars.multiply(Scalars.parse(scalar, 0, Hash.BYTES), weight)));
+                    Scalars.multiply(Scalars.parse(scalar, 0, Encoding.BYTES), weight)));
         }
     }
 
-    private long[] computeChallenge(SignedDigest entry) {
-        byte[] input = new byte[3 * Hash.BYTES];
-        entry.signature().commitment().copyTo(input, 0);
-        entry.key().point().copyTo(input, Hash.BYTES);
-        entry.digest().copyTo(input, 2 * Hash.BYTES);
-        return Scalars.parse(sha512.digest(input), 0, 2 * Hash.BYTES);
+    private long[] computeChallenge(BatchEntry entry) {
+        byte[] input = new byte[3 * Encoding.BYTES];
+        entry.getCommitment().copyTo(input, 0);
+        entry.getKeyPoint().copyTo(input, Encoding.BYTES);
+        entry.getMessage().copyTo(input, 2 * Encoding.BYTES);
+        return Scalars.parse(sha512.digest(input), 0, 2 * Encoding.BYTES);
     }
 
     private void proveHalves(List<Equation> failed, boolean[] proven) {

@@ -1,4 +1,4 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;

@@ -1,22 +1,22 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
-import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * Variable-time arithmetic on the public scalars of a signature batch. An integer is an array of signed 28-bit limbs, least
  * significant first. After {@link #carry}, every limb but the last is in {@code [-2^27, 2^27)}.
  */
 final class Scalars {
-    static final BigInteger GROUP_ORDER =
-            BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
-
     /** The result of {@link #reduce} has a magnitude below 2 to the power of one less than this. */
     static final int REDUCED_BITS = 253;
 
     private static final int LIMB_BITS = 28;
     private static final int LOW_LIMBS = 252 / LIMB_BITS;
-    private static final byte[] ORDER_BYTES = org.bouncycastle.util.Arrays.reverse(GROUP_ORDER.toByteArray());
+
+    /** The group order, 2^252 + 27742317777372353535851937790883648493, little-endian. */
+    private static final byte[] ORDER_BYTES =
+            HexFormat.of().parseHex("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010");
 
     /** Congruent to 2^252 modulo the group order. */
     private static final long[] FOLD_FACTOR = negate(parse(ORDER_BYTES, 0, 16));
@@ -41,7 +41,7 @@ final class Scalars {
 
     /** Returns whether 32 little-endian bytes are below the group order. */
     static boolean isCanonical(byte[] bytes) {
-        for (int index = Hash.BYTES - 1; index >= 0; index--) {
+        for (int index = Encoding.BYTES - 1; index >= 0; index--) {
             if (bytes[index] != ORDER_BYTES[index]) {
                 return (bytes[index] & 0xff) < (ORDER_BYTES[index] & 0xff);
             }

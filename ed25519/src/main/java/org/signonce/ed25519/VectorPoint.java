@@ -1,11 +1,11 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
-import static org.signonce.protocol.crypto.VectorField.add;
-import static org.signonce.protocol.crypto.VectorField.allocate;
-import static org.signonce.protocol.crypto.VectorField.copy;
-import static org.signonce.protocol.crypto.VectorField.multiply;
-import static org.signonce.protocol.crypto.VectorField.square;
-import static org.signonce.protocol.crypto.VectorField.subtract;
+import static org.signonce.ed25519.VectorField.add;
+import static org.signonce.ed25519.VectorField.allocate;
+import static org.signonce.ed25519.VectorField.copy;
+import static org.signonce.ed25519.VectorField.multiply;
+import static org.signonce.ed25519.VectorField.square;
+import static org.signonce.ed25519.VectorField.subtract;
 
 import java.math.BigInteger;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.crypto.VectorField.LANES;
-import static org.signonce.protocol.crypto.VectorField.LIMBS;
-import static org.signonce.protocol.crypto.VectorField.getExponent;
+import static org.signonce.ed25519.VectorField.LANES;
+import static org.signonce.ed25519.VectorField.LIMBS;
+import static org.signonce.ed25519.VectorField.getExponent;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the field arithmetic with BigInteger, with limbs at the bounds on which its error analysis relies. */
 class VectorFieldTest {
+    private static final BigInteger MODULUS = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
     private final Random random = new Random(51);
 
     private static long getBound(int limb) {
@@ -61,7 +62,7 @@ class VectorFieldTest {
             VectorField.multiply(product, left, right);
             for (int lane = 0; lane < LANES; lane++) {
                 BigInteger expected =
-                        evaluate(left, lane).multiply(evaluate(right, lane)).mod(ReferenceCurve.P);
+                        evaluate(left, lane).multiply(evaluate(right, lane)).mod(MODULUS);
                 assertThat(evaluateCanonical(product, lane)).isEqualTo(expected);
             }
             assertThat(IntStream.range(0, product.length)
@@ -78,7 +79,7 @@ class VectorFieldTest {
             element[(LIMBS - 1) * LANES] = 0x1p255;
             element[0] = excess - 19;
             assertThat(evaluateCanonical(element, 0))
-                    .isEqualTo(BigInteger.valueOf(excess).mod(ReferenceCurve.P));
+                    .isEqualTo(BigInteger.valueOf(excess).mod(MODULUS));
         }
     }
 }

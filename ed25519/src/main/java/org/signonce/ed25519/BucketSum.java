@@ -1,6 +1,6 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
-import static org.signonce.protocol.crypto.VectorField.LANES;
+import static org.signonce.ed25519.VectorField.LANES;
 
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
-import static org.signonce.protocol.crypto.VectorField.LANES;
-import static org.signonce.protocol.crypto.VectorField.add;
-import static org.signonce.protocol.crypto.VectorField.allocate;
-import static org.signonce.protocol.crypto.VectorField.multiply;
-import static org.signonce.protocol.crypto.VectorField.square;
-import static org.signonce.protocol.crypto.VectorField.subtract;
+import static org.signonce.ed25519.VectorField.LANES;
+import static org.signonce.ed25519.VectorField.add;
+import static org.signonce.ed25519.VectorField.allocate;
+import static org.signonce.ed25519.VectorField.multiply;
+import static org.signonce.ed25519.VectorField.square;
+import static org.signonce.ed25519.VectorField.subtract;
 
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +28,11 @@ final class PointDecoder {
      * curve, or whose element of {@code xHints} is wrong; those lanes of {@code result} hold arbitrary field elements. The
      * hints are used only if every lane has one.
      */
-    int decode(Hash[] encodings, @Nullable Hash[] xHints, VectorPoint result) {
+    int decode(Encoding[] encodings, @Nullable Encoding[] xHints, VectorPoint result) {
         boolean hasHints = true;
         for (int lane = 0; lane < LANES; lane++) {
             FieldLanes.set(result.y, lane, encodings[lane]);
-            Hash xHint = xHints[lane];
+            Encoding xHint = xHints[lane];
             if (xHint == null) {
                 hasHints = false;
             } else {

@@ -1,8 +1,8 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
-import static org.signonce.protocol.crypto.VectorField.LANES;
-import static org.signonce.protocol.crypto.VectorField.LIMBS;
-import static org.signonce.protocol.crypto.VectorField.getExponent;
+import static org.signonce.ed25519.VectorField.LANES;
+import static org.signonce.ed25519.VectorField.LIMBS;
+import static org.signonce.ed25519.VectorField.getExponent;
 
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -37,7 +37,7 @@ final class FieldLanes {
     }
 
     /** Sets a lane, with magnitude 1, to the low 255 bits of {@code littleEndian}. */
-    static void set(double[] element, int lane, Hash littleEndian) {
+    static void set(double[] element, int lane, Encoding littleEndian) {
         set(
                 element,
                 lane,
@@ -48,9 +48,9 @@ final class FieldLanes {
     }
 
     /** Returns a lane's representative in {@code [0, MODULUS)}, little-endian. */
-    static Hash encode(double[] element, int lane) {
+    static Encoding encode(double[] element, int lane) {
         long[] limbs = getCanonicalLimbs(element, lane);
-        return new Hash(
+        return Encoding.ofWords(
                 Long.reverseBytes(limbs[0] | limbs[1] << 43),
                 Long.reverseBytes(limbs[1] >>> 21 | limbs[2] << 21),
                 Long.reverseBytes(limbs[3] | limbs[4] << 42),

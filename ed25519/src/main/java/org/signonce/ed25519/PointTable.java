@@ -1,7 +1,7 @@
-package org.signonce.protocol.crypto;
+package org.signonce.ed25519;
 
-import static org.signonce.protocol.crypto.VectorField.LANES;
-import static org.signonce.protocol.crypto.VectorField.LIMBS;
+import static org.signonce.ed25519.VectorField.LANES;
+import static org.signonce.ed25519.VectorField.LIMBS;
 
 /** Affine points as addends. Each point's limbs are contiguous, so any lane can load any point from three cache lines. */
 final class PointTable {
