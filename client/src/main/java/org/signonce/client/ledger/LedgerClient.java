@@ -382,7 +382,7 @@ public final class LedgerClient {
                 spends,
                 result ->
                         callback.accept(PrimaryCaller.requireValid(result, signed -> signed.verify(parameters, spends))
-                                .map(signed -> signed.extractProofs(parameters.networkId(), spends))));
+                                .map(signed -> signed.matchProofs(spends))));
     }
 
     private <R> void convertStatuses(

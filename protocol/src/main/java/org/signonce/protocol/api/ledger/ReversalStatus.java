@@ -1,6 +1,7 @@
 package org.signonce.protocol.api.ledger;
 
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.api.guarantor.ReversalProof;
 
 /**
  * A spend's status with the proof of its reversal.
