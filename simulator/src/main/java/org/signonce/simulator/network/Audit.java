@@ -67,7 +67,12 @@ record Audit(
         boolean isClaim = decision != null && decision.outcome() == Outcome.CLAIMED;
         boolean isSettled = decision != null && decision.outcome() == Outcome.SETTLED;
         testbed.require(
-                status.reversal() == null && (isSettled || (isClaim && testbed.scenario.allowsDoubleCertificates())),
+                status.reversal() == null
+                        && (isSettled
+                                || (isClaim
+                                        && testbed.scenario
+                                                .operators()
+                                                .allowsDoubleCertificates(sale.spend.committeeId()))),
                 () -> "P3: the accepted spend %s has status %s".formatted(sale.spend.id(), status));
         testbed.require(
                 status.refundedAmount() == sale.acknowledgedRefund || status.refundedAmount() == sale.requestedRefund,
@@ -142,8 +147,8 @@ record Audit(
         blockingLedger.awaitConfirmed(lastHeight);
         Hash previousHash = Hash.ZERO;
         for (long height = 0; height <= lastHeight; height++) {
-            SealedBatch batch =
-                    blockingLedger.getBatch(testbed.random.nextInt(testbed.scenario.ledgerPartitionCount()), height);
+            SealedBatch batch = blockingLedger.getBatch(
+                    testbed.random.nextInt(testbed.scenario.settings().ledgerPartitionCount()), height);
             testbed.require(
                     batch.header().header().previousHash().equals(previousHash),
                     () -> "the hash chain is broken at " + batch.header().header());

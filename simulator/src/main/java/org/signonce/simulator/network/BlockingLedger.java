@@ -53,7 +53,7 @@ public final class BlockingLedger {
 
     /** Waits until every partition has confirmed {@code height}. */
     public void awaitConfirmed(long height) {
-        for (int index = 0; index < testbed.scenario.ledgerPartitionCount(); index++) {
+        for (int index = 0; index < testbed.scenario.settings().ledgerPartitionCount(); index++) {
             int partition = index;
             this.<PartitionStatus>awaitResult(callback -> ledger.awaitConfirmed(partition, height, callback));
         }

@@ -102,7 +102,9 @@ final class Cheater {
                 checkouts.forEach(checkout -> payAt(checkout, lock, offset));
             }
             case 1, 2 -> {
-                collectCertificate(createOwnPayment(lock, offset), testbed.scenario.threshold());
+                collectCertificate(
+                        createOwnPayment(lock, offset),
+                        testbed.scenario.operators().threshold());
                 environment.schedule(testbed.drawDelay(10), () -> payAt(testbed.drawElement(checkouts), lock, offset));
             }
             case 3 -> replayPayment();
@@ -118,7 +120,9 @@ final class Cheater {
             int count = earlierPayments.size();
             Payment earlier = earlierPayments.get(testbed.random.nextInt(Math.max(0, count - 12), count));
             long offset = earlier.spend().inputs().getFirst().offset() / SLOT_AMOUNT * SLOT_AMOUNT;
-            collectCertificate(createOwnPayment(earlier.locks().getFirst(), offset), testbed.scenario.committeeSize());
+            collectCertificate(
+                    createOwnPayment(earlier.locks().getFirst(), offset),
+                    testbed.scenario.operators().committeeSize());
         }
     }
 
@@ -153,7 +157,7 @@ final class Cheater {
             guarantors.requestVotes(operator, List.of(payment), VOTE_TIMEOUT, outcomes -> {
                 if (outcomes.getFirst() instanceof VoteOutcome.Voted voted
                         && votes.add(voted.vote())
-                        && votes.size() == testbed.scenario.threshold()) {
+                        && votes.size() == testbed.scenario.operators().threshold()) {
                     Certificate certificate = new Certificate(payment.signedSpend(), List.copyOf(votes));
                     testbed.counters.increment("withheld_certificates");
                     environment.schedule(

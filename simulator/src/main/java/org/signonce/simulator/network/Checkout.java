@@ -152,7 +152,7 @@ final class Checkout implements TerminalObserver {
 
     private void acceptSale(Sale sale) {
         testbed.require(
-                votes.countVoters(sale.spend) >= testbed.scenario.threshold(),
+                votes.countVoters(sale.spend) >= testbed.scenario.operators().threshold(),
                 () -> "P4: spend %s was accepted without a quorum".formatted(sale.spend.id()));
         sale.state = State.ACCEPTED;
         sale.decisionMillis = testbed.simulation.getNowNanos() / 1_000_000;

@@ -1,14 +1,17 @@
 package org.signonce.simulator.network;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.DelayRange;
 import org.signonce.runtime.simulated.SimulatedDisk;
@@ -18,21 +21,22 @@ import org.signonce.runtime.simulated.SimulatedNetwork;
 /** Injects overlapping faults into any role, within the fault model of one lost or old disk per group. */
 final class FaultInjector {
     private static final long MAX_FAULT_MILLIS = 4_000;
+    private static final long MAX_SITE_LOSS_MILLIS = 8_000;
+    private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
     private static final int BURST_TAP_COUNT = 40;
     private static final long MAX_CLOCK_OFFSET_MILLIS = Duration.ofDays(1).toMillis();
 
     private final Testbed testbed;
     private final SimulatedNetwork network;
-    private final BooleanSupplier reconfigureShard;
+    private final Servers servers;
     private final Runnable startTap;
     private final Set<String> groupsWithLostDisk = new HashSet<>();
     private final Map<Endpoint, SimulatedDisk> backups = new HashMap<>();
-    private int activeFaultCount;
 
-    FaultInjector(Testbed testbed, BooleanSupplier reconfigureShard, Runnable startTap) {
+    FaultInjector(Testbed testbed, Servers servers, Runnable startTap) {
         this.testbed = testbed;
         this.network = testbed.simulation.getNetwork();
-        this.reconfigureShard = reconfigureShard;
+        this.servers = servers;
         this.startTap = startTap;
     }
 
@@ -40,10 +44,10 @@ final class FaultInjector {
         if (testbed.scenario.faults().isEmpty()) {
             // Deadlines are checked only in runs without faults, and must hold with one watchtower dead.
             if (testbed.random.nextBoolean()) {
-                stopHost(
-                        testbed.drawElement(listGroup("watchtower")),
-                        SimulatedMachine::kill,
-                        Duration.ofMillis(Scenario.TRAFFIC_MILLIS));
+                Host watchtower = testbed.drawElement(listGroup("watchtower"));
+                watchtower.machine.kill();
+                watchtower.beginOutage();
+                testbed.simulation.schedule(Duration.ofMillis(Scenario.TRAFFIC_MILLIS), watchtower::endOutage);
             }
             return;
         }
@@ -57,18 +61,10 @@ final class FaultInjector {
             FaultKind kind = testbed.drawElement(testbed.scenario.faults());
             Host host = drawHost();
             if (injectFault(kind, host)) {
-                testbed.faultLog.add("%d:%s:%s"
-                        .formatted(
-                                testbed.simulation.getNowNanos() / 1_000_000,
-                                kind,
-                                host.machine.getEndpoint().host()));
+                testbed.faultHistory.recordFault(kind, host);
                 testbed.counters.increment("fault", kind);
             }
         });
-    }
-
-    boolean hasActiveFault() {
-        return activeFaultCount > 0;
     }
 
     /** Draws the group first, so that the many guarantor nodes do not receive most faults. */
@@ -119,7 +115,14 @@ final class FaultInjector {
                 return stallLedger(host);
             }
             case RECONFIGURATION -> {
-                return reconfigureShard.getAsBoolean();
+                return servers.reconfigureShard();
+            }
+            case SITE_LOSS -> {
+                network.isolate(drawSite());
+                scheduleRepair(testbed.drawDelay(MAX_SITE_LOSS_MILLIS), network::heal);
+            }
+            case GATEWAY_DISK_ROTATION -> {
+                return rotateGatewayDisks();
             }
         }
         return true;
@@ -162,8 +165,57 @@ final class FaultInjector {
             return false;
         }
         stopHost(host, SimulatedMachine::losePower, drawDuration());
-        host.machine.replaceDisk(replacement);
+        host.machine.replaceDisk(replacement.copyDurable());
         return true;
+    }
+
+    private boolean rotateGatewayDisks() {
+        List<Host> members = new ArrayList<>(testbed.listHosts(
+                testbed.drawElement(testbed.directory.gatewayGroups()).members()::contains));
+        if (!groupsWithLostDisk.add(members.getFirst().group)) {
+            return false;
+        }
+        Collections.shuffle(members, testbed.random);
+        replaceDisksInTurn(members);
+        return true;
+    }
+
+    private void replaceDisksInTurn(List<Host> remaining) {
+        Host host = remaining.getFirst();
+        stopHost(host, SimulatedMachine::losePower, testbed.drawDelay(300));
+        host.machine.replaceDisk(Objects.requireNonNull(host.replacementDisk).copyDurable());
+        if (remaining.size() > 1) {
+            runWhenReady(host, () -> replaceDisksInTurn(remaining.subList(1, remaining.size())));
+        }
+    }
+
+    private void runWhenReady(Host host, Runnable action) {
+        scheduleRepair(READINESS_POLL_INTERVAL, () -> {
+            if (servers.isReady(host)) {
+                action.run();
+            } else {
+                runWhenReady(host, action);
+            }
+        });
+    }
+
+    private List<Endpoint> drawSite() {
+        List<NetworkDirectory.Operator> operators = new ArrayList<>(testbed.directory.operators());
+        Collections.shuffle(operators, testbed.random);
+        List<String> organizations = operators.stream()
+                .limit(operators.size() / 3 + testbed.random.nextInt(2))
+                .map(NetworkDirectory.Operator::organization)
+                .toList();
+        List<Endpoint> site = new ArrayList<>();
+        testbed.directory.gatewayGroups().forEach(group -> site.add(testbed.drawElement(group.members())));
+        for (Endpoint endpoint : testbed.simulation.getMachines().keySet()) {
+            boolean isClient =
+                    endpoint.host().startsWith("wallet") || endpoint.host().startsWith("terminal");
+            if (organizations.contains(endpoint.organization()) || (isClient && testbed.random.nextInt(3) == 0)) {
+                site.add(endpoint);
+            }
+        }
+        return site;
     }
 
     /** Stops one ledger partition, and with it ledger time, for longer than the accept margin. */
@@ -188,9 +240,9 @@ final class FaultInjector {
     }
 
     private void scheduleRepair(Duration delay, Runnable repair) {
-        activeFaultCount++;
+        testbed.faultHistory.beginFault();
         testbed.simulation.schedule(delay, () -> {
-            activeFaultCount--;
+            testbed.faultHistory.endFault();
             repair.run();
         });
     }

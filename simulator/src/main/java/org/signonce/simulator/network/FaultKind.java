@@ -20,5 +20,9 @@ public enum FaultKind {
     OLD_DISK,
     CLOCK_STEP,
     LEDGER_STALL,
-    RECONFIGURATION
+    RECONFIGURATION,
+    /** Cuts off a third of the operators or one more, with a gateway of each group and some of the clients. */
+    SITE_LOSS,
+    /** Replaces every disk of a gateway group, each once the previous gateway is ready again. */
+    GATEWAY_DISK_ROTATION
 }

@@ -31,7 +31,10 @@ public final class Host {
     final @Nullable SimulatedDisk replacementDisk;
 
     private final Consumer<Environment> main;
+    private final FaultHistory faultHistory;
+    private final boolean hasFaults;
     private int outageCount;
+    private boolean hasStarted;
 
     Host(
             Testbed testbed,
@@ -42,7 +45,9 @@ public final class Host {
             Consumer<Environment> main) {
         this.machine = machine;
         this.group = group;
-        this.main = main;
+        this.faultHistory = testbed.faultHistory;
+        this.hasFaults = !testbed.scenario.faults().isEmpty();
+        this.main = environment -> main.accept(testbed.environmentDecorator.apply(machine.getEndpoint(), environment));
         this.replacementDisk = replacementInitializer == null ? null : createDisk(testbed, replacementInitializer);
         machine.replaceDisk(createDisk(testbed, initializer));
         testbed.hosts.add(this);
@@ -60,6 +65,11 @@ public final class Host {
     void startIfStopped() {
         if (!machine.isRunning() && outageCount == 0) {
             machine.boot(main::accept);
+            if (hasStarted && hasFaults) {
+                // An injected I/O error can stop a process long after its injection.
+                faultHistory.recordDisruption();
+            }
+            hasStarted = true;
         }
     }
 

@@ -127,11 +127,11 @@ final class LedgerMonitor {
     private void checkFirstDecision(Spend spend, Outcome outcome) {
         testbed.counters.increment("certificate", outcome);
         testbed.require(
-                votes.countVoters(spend) >= testbed.scenario.threshold(),
+                votes.countVoters(spend) >= testbed.scenario.operators().threshold(),
                 () -> "the ledger took spend %s, which has no quorum".formatted(spend.id()));
         if (!SPENDING_OUTCOMES.contains(outcome)) {
             testbed.require(
-                    testbed.scenario.allowsDoubleCertificates(),
+                    testbed.scenario.operators().allowsDoubleCertificates(spend.committeeId()),
                     () -> "P2: spend %s is a second certificate, with too few equivocators".formatted(spend.id()));
             return;
         }

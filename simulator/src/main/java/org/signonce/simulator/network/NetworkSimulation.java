@@ -62,7 +62,7 @@ public final class NetworkSimulation {
         } catch (AssertionError failure) {
             throw new AssertionError(
                     "%s%n    in %s%n    after the faults (time_ms:kind:host) %s"
-                            .formatted(failure.getMessage(), run.testbed.scenario, run.testbed.faultLog),
+                            .formatted(failure.getMessage(), run.testbed.scenario, run.testbed.faultHistory),
                     failure);
         }
         return run.testbed.counters.toMap();
@@ -97,7 +97,7 @@ public final class NetworkSimulation {
 
     private void runTraffic() {
         Runnable startTap = () -> testbed.drawElement(shoppers).payAt(testbed.drawElement(checkouts));
-        FaultInjector faults = new FaultInjector(testbed, servers::reconfigureShard, startTap);
+        FaultInjector faults = new FaultInjector(testbed, servers, startTap);
         faults.start();
         new RequestFuzzer(testbed).start();
         testbed.repeatDuringTraffic(150, startTap);
@@ -105,7 +105,7 @@ public final class NetworkSimulation {
         testbed.repeatDuringTraffic(2_000, () -> testbed.drawElement(checkouts).refundSale());
         testbed.repeatDuringTraffic(400, cheater::attemptFraud);
         testbed.simulation.runFor(Duration.ofMillis(Scenario.TRAFFIC_MILLIS));
-        testbed.simulation.runUntil(() -> !faults.hasActiveFault(), SETTLEMENT_TIMEOUT);
+        testbed.simulation.runUntil(() -> !testbed.faultHistory.hasActiveFault(), SETTLEMENT_TIMEOUT);
     }
 
     private void recordFailedTap(Payment payment) {

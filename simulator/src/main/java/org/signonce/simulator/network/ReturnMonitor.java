@@ -61,7 +61,8 @@ final class ReturnMonitor {
             return "returned";
         }
         // A wallet that found no reversal, or lost its disk, has signed the coins again.
-        if (votes.countHonestOperatorsWithoutConflict(spend) < testbed.scenario.threshold()) {
+        if (votes.countHonestOperatorsWithoutConflict(spend)
+                < testbed.scenario.operators().threshold()) {
             return ledger.hasPaidConflictingSpend(spend) ? "spent_again" : "raced_by_own_wallet";
         }
         NetworkParameters parameters = testbed.directory.parameters();

@@ -8,28 +8,24 @@ import java.util.random.RandomGenerator;
  * The shape of one run. Each run enables a different subset of the faults, which reaches states that a run with all of
  * them would keep interrupting.
  *
- * @param committeeCount committee {@code c} consists of the operators from index {@code c} on, so committees overlap
- * @param firstOperator the behaviour of operator 0; all others are honest
  * @param faultGapMillis the mean time between two faults
  */
-public record Scenario(
-        int threshold,
-        int committeeSize,
-        int committeeCount,
-        Behaviour firstOperator,
-        int ledgerPartitionCount,
-        int confirmationDepth,
-        long lockLifetimeMillis,
-        boolean askAllGuarantors,
-        List<FaultKind> faults,
-        int faultGapMillis) {
+public record Scenario(Operators operators, Settings settings, List<FaultKind> faults, int faultGapMillis) {
     public static final long BATCH_INTERVAL_MILLIS = 1_000;
     public static final long TRAFFIC_MILLIS = 25_000;
 
     /** Exceeds the time with faults, so every certificate can reach a running ledger within it, as acceptance assumes. */
     public static final long ACCEPT_MARGIN_MILLIS = 35_000;
 
-    private static final int[][] QUORUMS = {{3, 5}, {3, 5}, {3, 5}, {2, 3}, {2, 3}, {2, 3}, {3, 4}, {4, 5}, {5, 7}};
+    /** No lock of this lifetime expires during a run, so no reclaim hides stranded coins. */
+    static final long LONG_LOCK_LIFETIME_MILLIS = 3_600_000;
+
+    /** From this 2k - n on, a committee is as safe as the default one. */
+    static final int SAFE_QUORUM_OVERLAP = 3;
+
+    private static final int[][] QUORUMS = {
+        {5, 7}, {5, 7}, {5, 7}, {5, 7}, {3, 5}, {3, 5}, {3, 5}, {2, 3}, {3, 4}, {4, 5}
+    };
 
     public enum Behaviour {
         HONEST,
@@ -39,45 +35,126 @@ public record Scenario(
         ERRATIC
     }
 
+    /**
+     * The committees and their dishonest members.
+     *
+     * @param committeeCount committee {@code c} consists of the operators from index {@code c} on, so committees overlap
+     * @param colluderCount the first operators, which are dishonest; all others are honest
+     */
+    public record Operators(
+            int threshold, int committeeSize, int committeeCount, int colluderCount, Behaviour behavior) {
+        static Operators draw(RandomGenerator random) {
+            int[] quorum = QUORUMS[random.nextInt(QUORUMS.length)];
+            int overlap = 2 * quorum[0] - quorum[1];
+            int colluderCount = switch (random.nextInt(6)) {
+                case 0, 1 -> 0;
+                case 2 -> 1;
+                case 3, 4 -> Math.max(1, overlap - 1);
+                default -> overlap;
+            };
+            Behaviour dishonest = random.nextInt(3) > 0 ? Behaviour.EQUIVOCATING : Behaviour.ERRATIC;
+            return new Operators(
+                    quorum[0],
+                    quorum[1],
+                    random.nextInt(1, 3),
+                    colluderCount,
+                    colluderCount == 0 ? Behaviour.HONEST : dishonest);
+        }
+
+        int getCount() {
+            return committeeSize + committeeCount - 1;
+        }
+
+        int getQuorumOverlap() {
+            return 2 * threshold - committeeSize;
+        }
+
+        int countColluders(int committeeId) {
+            return Math.max(0, colluderCount - committeeId);
+        }
+
+        /** Returns whether at least 2k - n members of the committee equivocate. */
+        boolean allowsDoubleCertificates(int committeeId) {
+            return countColluders(committeeId) >= getQuorumOverlap();
+        }
+
+        /** Returns whether the committee still has k members after its colluders are convicted. */
+        boolean hasHonestQuorum(int committeeId) {
+            return committeeSize - countColluders(committeeId) >= threshold;
+        }
+    }
+
+    /**
+     * The deployment and its configuration.
+     *
+     * @param hasSmallBonds whether the claims of a run exceed the colluders' bonds
+     */
+    public record Settings(
+            int gatewayGroupCount,
+            int ledgerPartitionCount,
+            int confirmationDepth,
+            long lockLifetimeMillis,
+            long reversalWindowMillis,
+            boolean hasSmallBonds,
+            boolean askAllGuarantors) {
+        static Settings draw(RandomGenerator random) {
+            return new Settings(
+                    random.nextInt(3) == 0 ? 2 : 1,
+                    random.nextInt(1, 4),
+                    random.nextInt(1, 3),
+                    random.nextBoolean()
+                            ? LONG_LOCK_LIFETIME_MILLIS
+                            : ACCEPT_MARGIN_MILLIS + random.nextLong(25_000, 60_000),
+                    random.nextLong(5, 12) * BATCH_INTERVAL_MILLIS,
+                    random.nextBoolean(),
+                    random.nextBoolean());
+        }
+    }
+
     /** Returns committees of 3-of-5 and two ledger partitions, without faults, for tests that script their own. */
     public static Scenario createScripted(int committeeCount, Behaviour firstOperator, long lockLifetimeMillis) {
-        return new Scenario(3, 5, committeeCount, firstOperator, 2, 1, lockLifetimeMillis, true, List.of(), 1);
+        return new Scenario(
+                new Operators(3, 5, committeeCount, firstOperator == Behaviour.HONEST ? 0 : 1, firstOperator),
+                new Settings(1, 2, 1, lockLifetimeMillis, ACCEPT_MARGIN_MILLIS, false, true),
+                List.of(),
+                1);
     }
 
     static Scenario draw(RandomGenerator random) {
-        int[] quorum = QUORUMS[random.nextInt(QUORUMS.length)];
         double faultShare = random.nextInt(8) == 0 ? 0 : random.nextDouble(0.2, 1);
         return new Scenario(
-                quorum[0],
-                quorum[1],
-                random.nextInt(1, 3),
-                random.nextBoolean()
-                        ? Behaviour.HONEST
-                        : random.nextBoolean() ? Behaviour.EQUIVOCATING : Behaviour.ERRATIC,
-                random.nextInt(1, 4),
-                random.nextInt(1, 3),
-                ACCEPT_MARGIN_MILLIS + random.nextLong(25_000, 60_000),
-                random.nextBoolean(),
+                Operators.draw(random),
+                Settings.draw(random),
                 Arrays.stream(FaultKind.values())
                         .filter(_ -> random.nextDouble() < faultShare)
                         .toList(),
                 random.nextInt(100, 1_000));
     }
 
-    int getOperatorCount() {
-        return committeeSize + committeeCount - 1;
+    public Scenario withQuorum(int threshold, int committeeSize) {
+        return withOperators(new Operators(
+                threshold, committeeSize, operators.committeeCount(), operators.colluderCount(), operators.behavior()));
+    }
+
+    /** Returns this scenario with {@code colluderCount} operators that vote for every spend. */
+    public Scenario withColluders(int colluderCount) {
+        return withOperators(new Operators(
+                operators.threshold(),
+                operators.committeeSize(),
+                operators.committeeCount(),
+                colluderCount,
+                colluderCount == 0 ? Behaviour.HONEST : Behaviour.EQUIVOCATING));
+    }
+
+    Scenario withFaults(FaultKind... kinds) {
+        return new Scenario(operators, settings, List.of(kinds), faultGapMillis);
+    }
+
+    private Scenario withOperators(Operators newOperators) {
+        return new Scenario(newOperators, settings, faults, faultGapMillis);
     }
 
     boolean hasSmallQueues() {
         return faults.contains(FaultKind.OVERLOAD);
-    }
-
-    boolean hasDishonestOperator() {
-        return firstOperator != Behaviour.HONEST;
-    }
-
-    /** Returns whether at least 2k - n operators equivocate. */
-    boolean allowsDoubleCertificates() {
-        return hasDishonestOperator() && 2 * threshold - committeeSize <= 1;
     }
 }

@@ -26,7 +26,6 @@ import org.signonce.watchtower.WatchtowerNode;
 public final class Servers {
     private static final Duration SUPERVISOR_INTERVAL = Duration.ofMillis(400);
     private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
-    private static final long CLAIM_WINDOW_MILLIS = 5_000;
 
     private final Testbed testbed;
     private final Map<Endpoint, Node> nodes = new LinkedHashMap<>();
@@ -38,17 +37,17 @@ public final class Servers {
         directory.ledgerPartitions().forEach(this::addLedgerPartition);
         for (NetworkDirectory.Operator operator : directory.operators()) {
             if (testbed.isDishonest(operator.key())) {
-                new DishonestOperator(testbed, operator.seedEndpoints().getFirst());
+                new DishonestOperator(testbed, operator);
             } else {
                 operators.add(new OperatorHosts(testbed, this, operator));
             }
         }
         GatewayConfig gatewayConfig = createGatewayConfig(testbed.scenario);
         Initializer gatewayInitializer = Initializer.ofBlocking(GatewayNode::initialize);
-        for (Endpoint endpoint : directory.gatewayGroups().getFirst().members()) {
+        for (Endpoint endpoint : testbed.listGateways()) {
             addNode(
                     endpoint,
-                    "gateway",
+                    endpoint.host().replaceFirst("-[0-9]+$", ""),
                     gatewayInitializer,
                     gatewayInitializer,
                     environment ->
@@ -73,12 +72,18 @@ public final class Servers {
     }
 
     private static GatewayConfig createGatewayConfig(Scenario scenario) {
-        ObjectNode overrides =
-                Json.getMapper().createObjectNode().put("ask_all_guarantors", scenario.askAllGuarantors());
+        ObjectNode overrides = Json.getMapper()
+                .createObjectNode()
+                .put("ask_all_guarantors", scenario.settings().askAllGuarantors());
         if (scenario.hasSmallQueues()) {
             overrides.put("min_payments_in_flight", 2).put("max_payments_in_flight", 8);
         }
         return Json.applyOverrides("scenario", GatewayConfig.DEFAULTS, overrides, GatewayConfig.class);
+    }
+
+    /** Returns the bond that the issuer stakes for each operator in the first batch. */
+    static long getGenesisBond(Scenario scenario) {
+        return scenario.settings().hasSmallBonds() ? 0 : LedgerConfig.DEFAULT_GENESIS_MIN_BOND;
     }
 
     private void superviseHosts() {
@@ -89,7 +94,8 @@ public final class Servers {
     private void addLedgerPartition(NetworkDirectory.LedgerPartition partition) {
         ObjectNode overrides = Json.getMapper()
                 .createObjectNode()
-                .put("claim_window_millis", CLAIM_WINDOW_MILLIS)
+                .put("reversal_window_millis", testbed.scenario.settings().reversalWindowMillis())
+                .put("genesis_min_bond", getGenesisBond(testbed.scenario))
                 .put("max_backlog_bytes", testbed.scenario.hasSmallQueues() ? 2 << 10 : 0)
                 .put("snapshot_interval_bytes", 16 << 10)
                 .put("index_bucket_count", 64);
@@ -128,6 +134,12 @@ public final class Servers {
     /** Asks a random operator for a split, merge or move, and returns whether one started. */
     boolean reconfigureShard() {
         return testbed.drawElement(operators).reconfigureShard();
+    }
+
+    /** Returns whether a process runs on {@code host} and is ready. */
+    boolean isReady(Host host) {
+        Node node = nodes.get(host.machine.getEndpoint());
+        return host.machine.isRunning() && node != null && node.isReady();
     }
 
     @Nullable

@@ -5,11 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.AcquirerSecrets;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
@@ -18,6 +21,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -27,6 +31,7 @@ import org.signonce.simulator.Counters;
 /** What all parts of one run share: the simulation, the keys, the directory and the hosts that faults may hit. */
 public final class Testbed {
     static final String ACQUIRER = "acquirer";
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(700);
 
     public final Simulation simulation;
     public final RandomGenerator random;
@@ -39,17 +44,21 @@ public final class Testbed {
     public final NetworkDirectory directory;
     public final List<Host> hosts = new ArrayList<>();
     public final Counters counters = new Counters();
-    final List<String> faultLog = new ArrayList<>();
+    final FaultHistory faultHistory;
+
+    /** Wraps the environment of each process on a {@link Host}, so that a test can inject a defect. */
+    BiFunction<Endpoint, Environment, Environment> environmentDecorator = (_, environment) -> environment;
 
     public Testbed(long seed, Function<RandomGenerator, Scenario> scenarioSource) {
         networkId = new NetworkId(Hash.createRandom(new SplittableRandom(seed)));
         simulation = new Simulation(seed, networkId);
         random = simulation.getRandom();
+        faultHistory = new FaultHistory(simulation);
         scenario = scenarioSource.apply(random);
         ledgerKey = SigningKey.generate(random);
         issuerKey = SigningKey.generate(random);
         operatorKeys = Stream.generate(() -> SigningKey.generate(random))
-                .limit(scenario.getOperatorCount())
+                .limit(scenario.operators().getCount())
                 .toList();
         acquirerSecrets = new AcquirerSecrets(TokenAuthority.generateSecret(random), SigningKey.generate(random));
         directory = createDirectory();
@@ -65,9 +74,9 @@ public final class Testbed {
                         issuerKey.getPublicKey(),
                         Simulation.START_WALL_MILLIS,
                         Scenario.BATCH_INTERVAL_MILLIS,
-                        scenario.confirmationDepth(),
+                        scenario.settings().confirmationDepth(),
                         Scenario.ACCEPT_MARGIN_MILLIS,
-                        scenario.lockLifetimeMillis()),
+                        scenario.settings().lockLifetimeMillis()),
                 List.of(),
                 IntStream.range(0, keys.size())
                         .mapToObj(index -> new NetworkDirectory.Operator(
@@ -78,15 +87,20 @@ public final class Testbed {
                                         "guarantor-" + index,
                                         isDishonest(keys.get(index)) ? 1 : 4)))
                         .toList(),
-                IntStream.range(0, scenario.committeeCount())
+                IntStream.range(0, scenario.operators().committeeCount())
                         .mapToObj(id -> new Committee(
-                                id, keys.subList(id, id + scenario.committeeSize()), scenario.threshold()))
+                                id,
+                                keys.subList(id, id + scenario.operators().committeeSize()),
+                                scenario.operators().threshold()))
                         .toList(),
-                IntStream.range(0, scenario.ledgerPartitionCount())
+                IntStream.range(0, scenario.settings().ledgerPartitionCount())
                         .mapToObj(index -> createEndpoints("ledger", "ledger-" + index, 2))
                         .map(pair -> new NetworkDirectory.LedgerPartition(pair.getFirst(), pair.getLast()))
                         .toList(),
-                List.of(new NetworkDirectory.GatewayGroup(createEndpoints(ACQUIRER, "gateway", 3))),
+                Stream.of("gateway", "gateway-b")
+                        .limit(scenario.settings().gatewayGroupCount())
+                        .map(prefix -> new NetworkDirectory.GatewayGroup(createEndpoints(ACQUIRER, prefix, 3)))
+                        .toList(),
                 List.of(new NetworkDirectory.WatchtowerGroup(createEndpoints("watchtower", "watchtower", 2))));
     }
 
@@ -101,8 +115,26 @@ public final class Testbed {
     }
 
     boolean isDishonest(PublicKey operator) {
-        return scenario.hasDishonestOperator()
-                && operator.equals(operatorKeys.getFirst().getPublicKey());
+        return listColluders().contains(operator);
+    }
+
+    List<PublicKey> listColluders() {
+        return operatorKeys.stream()
+                .limit(scenario.operators().colluderCount())
+                .map(SigningKey::getPublicKey)
+                .toList();
+    }
+
+    List<Endpoint> listGateways() {
+        return directory.gatewayGroups().stream()
+                .flatMap(group -> group.members().stream())
+                .toList();
+    }
+
+    List<Host> listHosts(Predicate<Endpoint> condition) {
+        return hosts.stream()
+                .filter(host -> condition.test(host.machine.getEndpoint()))
+                .toList();
     }
 
     <T> T drawElement(List<T> elements) {
@@ -111,6 +143,17 @@ public final class Testbed {
 
     Duration drawDelay(long maxMillis) {
         return Duration.ofNanos(random.nextLong(maxMillis * 1_000_000));
+    }
+
+    /** Polls until {@code check} returns null; fails with its last description of a mismatch after {@code timeout}. */
+    void awaitMatch(Duration timeout, Supplier<@Nullable String> check) {
+        long deadlineNanos = simulation.getNowNanos() + timeout.toNanos();
+        for (String mismatch = check.get(); mismatch != null; mismatch = check.get()) {
+            if (simulation.getNowNanos() > deadlineNanos) {
+                throw simulation.createFailure(mismatch + " (after waiting " + timeout + ")", null);
+            }
+            simulation.runFor(POLL_INTERVAL);
+        }
     }
 
     /** Runs {@code action} at random times, {@code meanGapMillis} apart, for the duration of the traffic. */

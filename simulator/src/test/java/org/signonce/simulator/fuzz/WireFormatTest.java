@@ -73,7 +73,7 @@ class WireFormatTest {
                     testbed -> testbed.simulation.getNetwork().addObserver(message -> {
                         if (message.reply() instanceof CallResult.Success<byte[]>(byte[] response)
                                 && response.length + message.request().body().length <= MAX_SAMPLE_BYTES
-                                && testbed.scenario.firstOperator() != Scenario.Behaviour.ERRATIC) {
+                                && testbed.scenario.operators().behavior() != Scenario.Behaviour.ERRATIC) {
                             samples.merge(
                                     message.request().method().id(),
                                     new Sample(message.request().body(), response),

@@ -11,12 +11,12 @@ import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.rpc.Responder;
 
 /** Wraps parts of an {@link Environment}, so that tests can inject defects without a hook in the server. */
-final class Decorators {
+public final class Decorators {
     private Decorators() {}
 
     /** Returns {@code environment} with the handler of {@code method} wrapped by {@code decorator}. */
     @SuppressWarnings("unchecked")
-    static <Q, R> Environment wrapHandler(
+    public static <Q, R> Environment wrapHandler(
             Environment environment, Method<Q, R> method, UnaryOperator<Handler<Q, R>> decorator) {
         Network network = environment.getNetwork();
         Network decorated = override(Network.class, network, "register", arguments -> {
@@ -30,7 +30,7 @@ final class Decorators {
 
     /** Returns {@code environment} with each successful response of {@code method} passed through {@code rewriter}. */
     @SuppressWarnings("unchecked")
-    static <Q, R> Environment rewriteResponses(
+    public static <Q, R> Environment rewriteResponses(
             Environment environment, Method<Q, R> method, UnaryOperator<R> rewriter) {
         return wrapHandler(
                 environment,
@@ -43,7 +43,7 @@ final class Decorators {
     }
 
     /** Returns {@code target} with the method {@code methodName} replaced by {@code replacement}. */
-    static <T> T override(Class<T> type, T target, String methodName, Function<Object[], Object> replacement) {
+    public static <T> T override(Class<T> type, T target, String methodName, Function<Object[], Object> replacement) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     try {

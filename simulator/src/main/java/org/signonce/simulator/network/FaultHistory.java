@@ -1,0 +1,57 @@
+package org.signonce.simulator.network;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.signonce.runtime.simulated.Simulation;
+
+/** When faults were active, for the rules whose deadlines hold only while the nodes can reach one another. */
+final class FaultHistory {
+    /** A call that a fault swallowed is repeated only after its timeout of up to 10 s. */
+    static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
+
+    private final Simulation simulation;
+    private final List<String> entries = new ArrayList<>();
+    private long recoveredNanos;
+    private int activeFaultCount;
+
+    FaultHistory(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    void recordFault(FaultKind kind, Host host) {
+        entries.add("%d:%s:%s"
+                .formatted(
+                        simulation.getNowNanos() / 1_000_000,
+                        kind,
+                        host.machine.getEndpoint().host()));
+        recordDisruption();
+    }
+
+    void recordDisruption() {
+        recoveredNanos = simulation.getNowNanos() + RECOVERY_TIME.toNanos();
+    }
+
+    void beginFault() {
+        activeFaultCount++;
+    }
+
+    void endFault() {
+        activeFaultCount--;
+        recordDisruption();
+    }
+
+    boolean hasActiveFault() {
+        return activeFaultCount > 0;
+    }
+
+    /** Returns whether there has been no fault since {@link #RECOVERY_TIME} before {@code timeNanos}. */
+    boolean isHealthySince(long timeNanos) {
+        return activeFaultCount == 0 && recoveredNanos <= timeNanos;
+    }
+
+    @Override
+    public String toString() {
+        return entries.toString();
+    }
+}
