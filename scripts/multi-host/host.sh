@@ -34,6 +34,8 @@ shift 5
 library_directory=$root_directory/cli/target/lib
 [[ -d $library_directory ]] || library_directory=$root_directory/lib
 export SIGNONCE_SKIP_BUILD=1
+# The JVM decodes file names with the locale's character set, and a remote shell often has no locale.
+export LC_ALL=C.UTF-8
 
 # Calls the function $1 with the name and role of each node of this host.
 visit_nodes() {

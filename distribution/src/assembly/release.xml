@@ -9,6 +9,10 @@
       <source>../signonce</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>../cluster/src/main/resources/org/signonce/cluster/local/pre-touch.options</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

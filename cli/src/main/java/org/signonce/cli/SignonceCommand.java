@@ -1,5 +1,6 @@
 package org.signonce.cli;
 
+import java.nio.file.Path;
 import org.signonce.cli.bench.BenchCommand;
 import org.signonce.cli.bench.CheckCommand;
 import org.signonce.cli.cluster.ClusterCommand;
@@ -13,6 +14,8 @@ import org.signonce.cli.demo.DemoCommand;
 import org.signonce.cli.evidence.EvidenceCommand;
 import org.signonce.cli.merchant.MerchantCommand;
 import org.signonce.cli.wallet.WalletCommand;
+import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.config.FileNames;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -64,8 +67,30 @@ public final class SignonceCommand {
         return new CommandLine(new SignonceCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(110)
+                .setExpandAtFiles(false)
+                .registerConverter(Path.class, SignonceCommand::convertPath)
+                .setExecutionStrategy(SignonceCommand::executeCommand)
                 .setExecutionExceptionHandler(errorReporter)
                 .setParameterExceptionHandler(errorReporter);
+    }
+
+    private static Path convertPath(String text) {
+        try {
+            return FileNames.parsePath(text);
+        } catch (ConfigException exception) {
+            throw new CommandLine.TypeConversionException(exception.getMessage());
+        }
+    }
+
+    /** Most commands have a default path under the working directory, so none runs in one that was not decoded. */
+    private static int executeCommand(CommandLine.ParseResult parseResult) {
+        try {
+            FileNames.requireDecodedWorkingDirectory();
+        } catch (ConfigException exception) {
+            throw new CommandLine.ExecutionException(
+                    parseResult.commandSpec().commandLine(), exception.getMessage(), exception);
+        }
+        return new CommandLine.RunLast().execute(parseResult);
     }
 
     public static void main(String[] arguments) {

@@ -25,7 +25,7 @@ import org.signonce.runtime.config.Json;
 
 /** The {@code cluster} commands, the health endpoints, and the end of the nodes with their launcher. */
 class ClusterLifeCycleTest {
-    private static final String TOPOLOGY = """
+    static final String TOPOLOGY = """
             {"operators": 1, "committee_size": 1, "threshold": 1, "nodes_per_operator": 1,
              "ledger_partitions": 1, "ledger_mirrors": false, "watchtowers": 1}""";
 
@@ -59,7 +59,7 @@ class ClusterLifeCycleTest {
         Deployment deployment = Deployment.load(directory);
         for (NodeSpec node : deployment.nodes()) {
             assertThat(NodeProbe.fetchPage(node, "/livez")).isEqualTo("ok\n");
-            assertThat(NodeProbe.fetchPage(node, "/metrics")).contains("\nsignonce_ready 1\n");
+            assertThat(NodeProbe.fetchPage(node, "/metrics")).contains("\nsignonce_ready 1.0\n");
             assertThat(Json.parse("status", NodeProbe.fetchPage(node, "/status"), JsonNode.class))
                     .isNotEmpty();
         }

@@ -1,19 +1,18 @@
 package org.signonce.cli.cluster;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin that selects a cluster directory. */
-@SuppressWarnings("NullAway.Init") // picocli injects the field.
 public final class ClusterOption {
     @Option(
             names = "--cluster",
             paramLabel = "DIR",
-            defaultValue = "${env:SIGNONCE_CLUSTER:-.signonce/cluster}",
             description = "Cluster directory. Default: $SIGNONCE_CLUSTER, or .signonce/cluster.")
-    private Path directory;
+    private @Nullable Path directory;
 
     public Path getDirectory() {
-        return directory;
+        return OptionVariables.findPath(directory, "SIGNONCE_CLUSTER").orElse(Path.of(".signonce", "cluster"));
     }
 }

@@ -18,7 +18,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands that act on one node of this machine. */
-@SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ProcessCommands {
     private ProcessCommands() {}
 
@@ -27,14 +26,13 @@ public final class ProcessCommands {
         @Option(
                 names = "--config",
                 paramLabel = "FILE",
-                defaultValue = "${env:SIGNONCE_CONFIG:-node.json}",
                 description = "Node configuration. Default: $SIGNONCE_CONFIG, or node.json.")
+        @Nullable
         Path configFile;
 
         @Option(
                 names = "--data-directory",
                 paramLabel = "DIR",
-                defaultValue = "${env:SIGNONCE_DATA_DIRECTORY}",
                 description = "Overrides data_directory; also $SIGNONCE_DATA_DIRECTORY.")
         @Nullable
         Path dataDirectory;
@@ -42,7 +40,6 @@ public final class ProcessCommands {
         @Option(
                 names = "--listen-host",
                 paramLabel = "HOST",
-                defaultValue = "${env:SIGNONCE_LISTEN_HOST}",
                 description = "Overrides listen_host; also $SIGNONCE_LISTEN_HOST.")
         @Nullable
         String listenHost;
@@ -50,18 +47,20 @@ public final class ProcessCommands {
         @Option(
                 names = "--admin-address",
                 paramLabel = "HOST:PORT",
-                defaultValue = "${env:SIGNONCE_ADMIN_ADDRESS}",
                 description = "Overrides admin_address; also $SIGNONCE_ADMIN_ADDRESS.")
         @Nullable
         String adminAddress;
 
         NodeContext loadContext() {
             Map<String, Object> overrides = new HashMap<>();
-            overrides.compute(
-                    "data_directory", (_, _) -> dataDirectory == null ? null : dataDirectory.toAbsolutePath());
-            overrides.compute("listen_host", (_, _) -> listenHost);
-            overrides.compute("admin_address", (_, _) -> adminAddress);
-            return NodeContext.load(configFile, overrides);
+            OptionVariables.findPath(dataDirectory, "SIGNONCE_DATA_DIRECTORY")
+                    .ifPresent(path -> overrides.put("data_directory", path.toAbsolutePath()));
+            OptionVariables.findText(listenHost, "SIGNONCE_LISTEN_HOST")
+                    .ifPresent(host -> overrides.put("listen_host", host));
+            OptionVariables.findText(adminAddress, "SIGNONCE_ADMIN_ADDRESS")
+                    .ifPresent(address -> overrides.put("admin_address", address));
+            return NodeContext.load(
+                    OptionVariables.findPath(configFile, "SIGNONCE_CONFIG").orElse(Path.of("node.json")), overrides);
         }
     }
 

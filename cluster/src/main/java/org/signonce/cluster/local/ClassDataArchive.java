@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.signonce.runtime.config.FileNames;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,8 +99,9 @@ final class ClassDataArchive {
 
     private static Path getCacheDirectory() {
         String home = System.getProperty("user.home");
-        return Path.of(
-                Objects.requireNonNullElse(System.getenv("XDG_CACHE_HOME"), home + "/.cache"), "signonce", "cds");
+        String cacheHome = Objects.requireNonNullElse(System.getenv("XDG_CACHE_HOME"), "");
+        return FileNames.parsePath(cacheHome.isEmpty() ? home + "/.cache" : cacheHome)
+                .resolve("signonce", "cds");
     }
 
     /** Covers everything that the JVM compares before it maps an archive. */

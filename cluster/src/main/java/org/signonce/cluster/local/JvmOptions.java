@@ -2,7 +2,11 @@ package org.signonce.cluster.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,7 +91,8 @@ public final class JvmOptions {
             long initialMib =
                     Math.min(heapMib, Math.max(MIN_INITIAL_HEAP_MIB, Math.min(roleMib, memoryMib / 2 / nodeCount)));
             options.add("-Xms" + initialMib + "m");
-            if (initialMib > MIN_INITIAL_HEAP_MIB) {
+            if (initialMib > MIN_INITIAL_HEAP_MIB
+                    && System.getProperty("os.name").equals("Linux")) {
                 options.addAll(createPreTouchOptions(initialMib));
             }
         }
@@ -98,21 +103,18 @@ public final class JvmOptions {
         return options;
     }
 
-    /** In a virtual machine, the first access to a page can stall a collection for hundreds of milliseconds. */
     private static List<String> createPreTouchOptions(long initialMib) {
-        List<String> options = new ArrayList<>(List.of(
-                "-XX:+AlwaysPreTouch",
-                "-Xmn" + Math.min(MAX_YOUNG_HEAP_MIB, initialMib / 3) + "m",
-                // What survives one collection is a lock table, which should not be copied again.
-                "-XX:MaxTenuringThreshold=1",
-                // An expansion is touched inside the pause, so the heap grows only by the regions that it needs.
-                "-XX:+UnlockExperimentalVMOptions",
-                "-XX:G1ExpandByPercentOfAvailable=0",
-                "-XX:GCTimeRatio=1",
-                "-XX:MinHeapFreeRatio=0"));
-        if (System.getProperty("os.name").equals("Linux")) {
-            options.add("-XX:+UseTransparentHugePages");
+        try (InputStream input = Objects.requireNonNull(JvmOptions.class.getResourceAsStream("pre-touch.options"))) {
+            return Stream.concat(
+                            new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                                    .lines()
+                                    .filter(line -> line.startsWith("-")),
+                            Stream.of(
+                                    "-Xmn" + Math.min(MAX_YOUNG_HEAP_MIB, initialMib / 3) + "m",
+                                    "-XX:MinHeapFreeRatio=0"))
+                    .toList();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
-        return options;
     }
 }

@@ -21,6 +21,7 @@ import org.signonce.cluster.Topology;
 import org.signonce.cluster.deploy.DeploymentGenerator;
 import org.signonce.cluster.node.NodeContext;
 import org.signonce.cluster.node.NodeInitializer;
+import org.signonce.runtime.config.FileNames;
 
 /**
  * A deployment whose nodes run as separate processes on this machine. Thread-safe.
@@ -55,7 +56,8 @@ public final class LocalCluster implements AutoCloseable {
         try {
             List<NodeSpec> nodes = NodeLayout.assignLoopbackPorts(
                     topology, nodeIndex -> ports.getFirstPort(nodeIndex, NodeSpec.PORT_COUNT));
-            var deployment = new Deployment(Files.createDirectories(directory).toRealPath(), topology, nodes);
+            var deployment =
+                    new Deployment(Files.createDirectories(FileNames.resolveLinks(directory)), topology, nodes);
             var generator = new DeploymentGenerator(deployment, /* exposesMetrics= */ false);
             generator.generateFiles();
             generator.initializeNodes();
@@ -70,7 +72,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Opens an existing cluster directory, whether or not its nodes are running. */
     public static LocalCluster attach(Path directory) throws IOException {
-        return new LocalCluster(Deployment.load(Files.exists(directory) ? directory.toRealPath() : directory), null);
+        return new LocalCluster(Deployment.load(FileNames.resolveLinks(directory)), null);
     }
 
     /** Adds an initialized node of an operator to the cluster directory, on free ports, and does not start it. */

@@ -56,7 +56,9 @@ class GatewayActivityTest {
 
     private static void recordAccepted(Metrics metrics, int count, double latencySeconds) {
         countOutcomes(metrics, "accepted", "", count);
-        metrics.getHistogram("signonce_gateway_accept_latency_seconds", "").record(latencySeconds, count);
+        for (int index = 0; index < count; index++) {
+            metrics.getHistogram("signonce_gateway_accept_latency_seconds", "").record(latencySeconds);
+        }
     }
 
     private static void countOutcomes(Metrics metrics, String status, String code, int count) {

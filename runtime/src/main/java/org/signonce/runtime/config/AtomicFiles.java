@@ -32,7 +32,7 @@ public final class AtomicFiles {
     /** Reads UTF-8 text, without the byte order mark that some editors write. */
     public static String readPublic(Path path) {
         try {
-            String text = Files.readString(path);
+            String text = Files.readString(FileNames.requireDecoded(path));
             return text.startsWith("\uFEFF") ? text.substring(1) : text;
         } catch (IOException exception) {
             throw createReadException(path, exception);
@@ -42,7 +42,7 @@ public final class AtomicFiles {
     /** Reads a secret, and refuses a file that its group or other users can access. */
     public static String readPrivate(Path path) {
         try {
-            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(FileNames.requireDecoded(path));
             if (!OWNER_ONLY.containsAll(permissions)) {
                 throw new ConfigException(
                         "key file %s has permissions %s; run chmod 600 on it"
@@ -57,7 +57,7 @@ public final class AtomicFiles {
 
     /** Creates {@code directory} and its missing ancestors, and fsyncs each new directory entry. */
     public static void createDirectories(Path directory) throws IOException {
-        Path parent = directory.toAbsolutePath().getParent();
+        Path parent = FileNames.requireDecoded(directory).toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);
             Files.createDirectories(directory);
@@ -83,7 +83,10 @@ public final class AtomicFiles {
     }
 
     private static void write(Path path, String content, String permissions) {
-        Path directory = path.toAbsolutePath().resolveSibling(".").normalize();
+        Path directory = FileNames.requireDecoded(path)
+                .toAbsolutePath()
+                .resolveSibling(".")
+                .normalize();
         try {
             createDirectories(directory);
             // Files.createTempFile creates the file with mode 600.
