@@ -15,6 +15,7 @@ export { Network, type NetworkFile } from "./network.js";
 export type * from "./objects.js";
 export { computeLockId, computeSpendId, invoiceCodec, paymentCodec, spendCodec } from "./objects.js";
 export { isRetryable, type RefusalCode } from "./refusals.js";
+export { CorruptStoreError } from "./store.js";
 export { type SubmitOptions, type TapOutcome, type TapRecord, Terminal, type TerminalOptions } from "./terminal.js";
 export { CallError, type Endpoint, type ErrorCode, type Method, TlsTransport, type Transport } from "./transport.js";
 export * from "./verifier.js";

@@ -31,6 +31,7 @@ const OUTCOME_PREFIX = "outcome/";
 const MAX_INTENT_COUNT = 100_000;
 const OUTCOME_RETENTION_MILLIS = 30 * 24 * 3_600_000;
 const PRUNE_INTERVAL_MILLIS = 3_600_000;
+const MAX_PRUNED_PER_TAP = 256;
 const DEFAULT_CALL_TIMEOUT_MILLIS = 30_000;
 
 /** After `refused` or `timed_out` the shopper's net debit is zero, and a retry is a new tap. */
@@ -229,9 +230,11 @@ export class Terminal {
   async #pruneOutcomes(): Promise<void> {
     if (performance.now() - this.#lastPruneMillis < PRUNE_INTERVAL_MILLIS) return;
     this.#lastPruneMillis = performance.now();
-    await this.#store.deleteRange(
+    const deletedCount = await this.#store.deleteRange(
       OUTCOME_PREFIX,
       OUTCOME_PREFIX + formatNoncePrefix(Date.now() - OUTCOME_RETENTION_MILLIS),
+      MAX_PRUNED_PER_TAP,
     );
+    if (deletedCount === MAX_PRUNED_PER_TAP) this.#lastPruneMillis = Number.NEGATIVE_INFINITY;
   }
 }

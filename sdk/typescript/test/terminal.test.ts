@@ -1,9 +1,12 @@
 import assert from "node:assert/strict";
-import { cpSync } from "node:fs";
+import { cpSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Invoice, type Payment, paymentCodec } from "../src/objects.js";
+import { CorruptStoreError } from "../src/store.js";
 import { Terminal } from "../src/terminal.js";
+import { CallError } from "../src/transport.js";
 import { createDirectory, failCall, MockTransport, NETWORK, waitUntil } from "./fixtures.js";
 import { ANCHORS, decodeVector } from "./vectors.js";
 
@@ -164,6 +167,45 @@ test("close waits for a tap in flight", async (context) => {
   await waitUntil(() => transport.getCalls(SUBMIT).length > 0);
   await terminal.close();
   assert.deepEqual(await outcome, ACCEPTED);
+});
+
+test("a flipped bit in the log does not reverse an accepted payment", async (context) => {
+  const { terminal, directory } = await openTerminal(context, { [SUBMIT]: () => [ACCEPTED] });
+  for (let tapIndex = 0; tapIndex < 5; tapIndex++) {
+    const invoice = terminal.beginTap(280n);
+    await terminal.submit(invoice, createPayment(invoice), LONG_TIMEOUT);
+  }
+  await terminal.close();
+  const logName = readdirSync(join(directory, "state")).find((name) => name.endsWith(".log")) as string;
+  const log = readFileSync(join(directory, "state", logName));
+  const offset = log.indexOf("outcome/");
+  log.writeUInt8(log.readUInt8(offset) ^ 1, offset);
+  writeFileSync(join(directory, "state", logName), log);
+  await assert.rejects(openTerminal(context, {}, directory), CorruptStoreError);
+});
+
+test("a gateway of version 1 takes the reversal, and its refunds count as owed", async (context) => {
+  const failAsUnknown = () => Promise.reject(new CallError("UNKNOWN_METHOD", "the mock server lacks the method"));
+  const { terminal, transport, invoice, payment } = await openTerminal(context, {
+    [SUBMIT]: () => [{ kind: "refused", code: "conflict" }],
+    [REVERSE]: failAsUnknown,
+    406: failAsUnknown,
+    407: failAsUnknown,
+    401: () => [{ kind: "voided", refundedAmount: 0n }],
+    402: () => [{ kind: "refunded", refundedAmount: 0n }],
+    403: () => [{ kind: "confirmed", refundedAmount: 80n }],
+  });
+  await terminal.submit(invoice, payment, LONG_TIMEOUT);
+  await terminal.awaitReversals();
+  assert.equal(transport.getCalls(401).length, 1);
+  const { spend } = payment.signedSpend;
+  assert.equal((await terminal.refund({ spend, refundId: 1n, amount: 80n })).kind, "refund_owed");
+  assert.deepEqual(await terminal.getPaymentStatus(spend), {
+    kind: "confirmed",
+    paidAmount: 280n,
+    refundedAmount: 0n,
+    owedAmount: 80n,
+  });
 });
 
 test("a directory opens once at a time, and only for its terminal", async (context) => {
