@@ -33,7 +33,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listPayments
-      summary: List the payments that credited the merchant, newest batch first
+      summary: List the payments that credited the merchant or became claims, newest batch first
       description: Needs the merchant's key. A page may be short; the list ends when `next_cursor` is absent.
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 25}}
@@ -55,7 +55,7 @@ paths:
     post:
       operationId: submitPaymentBatch
       summary: Submit up to 256 independent payments
-      description: The response waits for the slowest payment. An invalid item fails alone.
+      description: The response waits for the slowest payment. An item fails alone, so a 200 accepts only the results with a `payment`.
       requestBody:
         required: true
         content:
@@ -105,7 +105,9 @@ paths:
     post:
       operationId: refundPayment
       summary: Pay part or all of a payment back
-      description: Needs the merchant's key. Requests with equal `id` and `refund_id` take effect once, and must have equal `amount`.
+      description: |
+        Needs the merchant's key. Requests with equal `id` and `refund_id` take effect once, and must have equal `amount`.
+        After the reversal window, a refund that the available balance does not cover fails with `insufficient_funds`.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:
@@ -126,30 +128,40 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [refund_id, spend_id, amount]
+                required: [refund_id, spend_id, amount, status, refunded_amount, owed_amount]
                 additionalProperties: false
                 properties:
                   refund_id: {type: string}
                   spend_id: {$ref: "#/components/schemas/Hex"}
                   amount: {$ref: "#/components/schemas/Amount"}
+                  status:
+                    type: string
+                    enum: [refunded, refund_owed]
+                    description: "`refunded` means that the shopper is certain to get the money. `refund_owed` means that the payment has an `owed_amount`."
+                  refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
+                  owed_amount: {$ref: "#/components/schemas/OwedAmount"}
         default: {$ref: "#/components/responses/Error"}
   /v1/reversals:
     post:
       operationId: reversePayment
-      summary: Cancel a payment, whether or not it was accepted
+      summary: Cancel the payment of one tap, whether or not it was accepted
+      description: |
+        A payment that was signed for another tap fails with `wrong_payment_id`. A request without `payment_id` fails with
+        `payment_id_required`, which is retryable. Neither reverses anything.
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [payment]
+              required: [payment, payment_id]
               additionalProperties: false
               properties:
                 payment: {$ref: "#/components/schemas/Hex", description: The bytes from the wallet.}
+                payment_id: {$ref: "#/components/schemas/PaymentId"}
       responses:
         "200":
-          description: The ledger has recorded the reversal. The status is `voided` or `refund_due`.
+          description: The reversal is final, and no gateway accepts a later submission. The status is `voided` or `refund_due`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Payment"}
@@ -166,13 +178,25 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [merchant, balance, refund_debt, reversal_key_registered, sealed_height, confirmed_height,
-                           confirmed_time, batch_interval_millis]
+                required: [merchant, balance, available_balance, reserved_balance, refund_debt, claims, reversal_key_registered,
+                           sealed_height, confirmed_height, confirmed_time, batch_interval_millis]
                 additionalProperties: false
                 properties:
                   merchant: {$ref: "#/components/schemas/Hex"}
                   balance: {type: integer, format: int64, description: Includes unconfirmed batches.}
-                  refund_debt: {type: integer, format: int64, description: Refunds that later credits will pay.}
+                  available_balance: {type: integer, format: int64, description: The part of `balance` that the merchant can move.}
+                  reserved_balance: {type: integer, format: int64, description: The part of `balance` that funds reversals and refunds.}
+                  refund_debt: {type: integer, format: int64, description: What the merchant owes to shoppers and has not funded.}
+                  claims:
+                    type: object
+                    description: The sums over all payments to the merchant that became claims.
+                    required: [claim_count, claimed_amount, bond_paid_amount, outstanding_amount]
+                    additionalProperties: false
+                    properties:
+                      claim_count: {type: integer, format: int64}
+                      claimed_amount: {type: integer, format: int64, description: What the shoppers' locks did not pay.}
+                      bond_paid_amount: {type: integer, format: int64, description: What bonds have paid of that.}
+                      outstanding_amount: {type: integer, format: int64, description: What is neither paid nor cancelled by a reversal.}
                   reversal_key_registered: {type: boolean, description: Whether the account's reversal key is this acquirer's.}
                   sealed_height: {type: integer, format: int64}
                   confirmed_height: {type: integer, format: int64}
@@ -228,7 +252,17 @@ components:
     PaymentId:
       type: string
       pattern: "^[0-9]+-[0-9a-f]{32}$"
-      description: The terminal's ID and a random nonce, which the terminal issues for one tap.
+      description: The terminal's ID and a random nonce, which the terminal issues for one tap. Never copy it from the wallet's bytes.
+    RefundedAmount:
+      type: integer
+      format: int64
+      minimum: 0
+      description: The sum of the payment's refunds and reversal that the shopper has or is certain to get.
+    OwedAmount:
+      type: integer
+      format: int64
+      minimum: 0
+      description: The sum that the merchant must pay back as well, and is not known to have funded.
     Submission:
       type: object
       required: [payment, payment_id, amount]
@@ -238,9 +272,15 @@ components:
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         amount: {$ref: "#/components/schemas/Amount", description: The price.}
         timeout_millis: {type: integer, minimum: 1, maximum: 10000, default: 5000}
-        extra_votes: {type: integer, minimum: 0, maximum: 31, default: 0, description: Votes beyond the threshold.}
+        extra_votes:
+          type: integer
+          minimum: 0
+          maximum: 31
+          default: 0
+          description: Votes beyond the threshold. A committee with too few unconvicted members gives `insufficient_votes`.
     Payment:
       type: object
+      description: The answer to a submission has no `paid_amount`, `refunded_amount` or `owed_amount`. All others have the three.
       required: [id, spend_id, payment_id, amount, status]
       additionalProperties: false
       properties:
@@ -249,7 +289,9 @@ components:
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         amount: {$ref: "#/components/schemas/Amount"}
         status: {type: string, enum: [accepted, received, confirmed, claimed, voided, refund_due]}
-        refunded_amount: {type: integer, format: int64, minimum: 0, description: Present in lookups and lists.}
+        paid_amount: {type: integer, format: int64, minimum: 0, description: "What locks and bonds have paid to the merchant, before refunds."}
+        refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
+        owed_amount: {$ref: "#/components/schemas/OwedAmount"}
     Evidence:
       type: object
       required: [operator, owner, first_spend_id, second_spend_id, evidence]
@@ -278,7 +320,7 @@ components:
                      insufficient_votes, conflict, lock_expired, unknown_lock, wrong_payee, wrong_amount,
                      wrong_payment_id, reversed, wrong_shard, proof_required, no_time_bound, quorum_unavailable,
                      overloaded, unavailable, not_settled, refund_limit_exceeded, reversal_key_unregistered,
-                     refund_id_reused]
+                     refund_id_reused, insufficient_funds, reversal_not_final, payment_id_required]
             message: {type: string}
             param: {type: [string, "null"], description: The offending field or header.}
             retryable: {type: boolean}

@@ -26,7 +26,6 @@ const REFUSAL_CODES = [
   "reversal_key_unregistered",
   "refund_id_reused",
   "insufficient_funds",
-  "refund_pending",
   "reversal_not_final",
 ] as const;
 
@@ -41,7 +40,6 @@ const RETRYABLE_CODES: ReadonlySet<RefusalCode> = new Set([
   "unavailable",
   "not_settled",
   "reversal_key_unregistered",
-  "refund_pending",
   "reversal_not_final",
 ]);
 

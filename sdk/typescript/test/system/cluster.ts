@@ -21,7 +21,7 @@ import {
   Wallet,
 } from "@signonce/sdk";
 
-const [SUBMIT_PAYMENTS, REVERSE_PAYMENTS] = [400, 401];
+const [SUBMIT_PAYMENTS, REVERSE_PAYMENTS] = [400, 405];
 const TIMEOUT_MILLIS = 120_000;
 const TAP_OPTIONS = { timeoutMillis: 20_000, includeCertificate: true };
 const [clusterDirectory = "", apiKeyFile = ""] = process.argv.slice(2);
@@ -106,8 +106,14 @@ test("a silent gateway is hedged, and a repeated refund takes effect once", asyn
   const { spend, outcome } = await payInvoice(wallet, terminal, 280n);
   assert.equal(outcome.kind, "accepted");
 
-  for (const refundId of [1n, 1n, 2n])
-    assert.equal((await terminal.refund({ spend, refundId, amount: 100n })).kind, "refunded");
+  for (const refundId of [1n, 1n, 2n]) {
+    assert.deepEqual(await terminal.refund({ spend, refundId, amount: 100n }), {
+      kind: "refunded",
+      paidAmount: 280n,
+      refundedAmount: 100n * refundId,
+      owedAmount: 0n,
+    });
+  }
   assert.deepEqual(await terminal.refund({ spend, refundId: 3n, amount: 81n }), {
     kind: "refused",
     code: "refund_limit_exceeded",

@@ -141,7 +141,8 @@ public final class GatewayNode implements Node {
         completionOutbox.start(completer);
         receiver.start();
         directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
-        new GatewayRpcServer(environment, config, payments, settlements, receiver.getTimeBound()).registerMethods();
+        new GatewayRpcServer(environment, config, payments, reversalService, settlements, receiver.getTimeBound())
+                .registerMethods();
         environment
                 .getMetrics()
                 .registerGauge(

@@ -14,7 +14,7 @@ public enum RefusalCode implements Encodable {
     LOCK_MISMATCH(3, false, "a lock does not match its input, or the spend's owner or committee"),
     RANGE_OUT_OF_BOUNDS(4, false, "an input range exceeds its lock's amount"),
     UNKNOWN_COMMITTEE(5, false, "the committee is not registered, or does not include this operator"),
-    INSUFFICIENT_VOTES(6, false, "the certificate lacks a quorum of valid votes"),
+    INSUFFICIENT_VOTES(6, false, "the certificate lacks, or its committee cannot give, the required valid votes"),
     CONFLICT(7, false, "an input overlaps that of another spend"),
     LOCK_EXPIRED(8, false, "a lock is too close to its fallback time, or past it"),
     UNKNOWN_LOCK(9, false, "the ledger holds no such lock"),
@@ -30,12 +30,11 @@ public enum RefusalCode implements Encodable {
     OVERLOADED(19, true, "the node is overloaded"),
     UNAVAILABLE(20, true, "the node cannot serve the request now"),
     NOT_SETTLED(21, true, "the payment to refund has not credited its payee"),
-    REFUND_LIMIT_EXCEEDED(22, false, "the refunds would exceed the payment's amount"),
+    REFUND_LIMIT_EXCEEDED(22, false, "the refunds would exceed what the payment has paid"),
     REVERSAL_KEY_UNREGISTERED(23, true, "the merchant has not registered its acquirer's reversal key"),
     REFUND_ID_REUSED(24, false, "an earlier refund of this payment has the same ID and another amount"),
     INSUFFICIENT_FUNDS(25, false, "the merchant's available balance does not cover the refund"),
-    REFUND_PENDING(26, true, "the ledger has not yet decided whether the merchant's balance covers the refund"),
-    REVERSAL_NOT_FINAL(27, true, "the ledger has recorded the reversal, but too few guarantors have");
+    REVERSAL_NOT_FINAL(26, true, "the ledger has recorded the reversal, but too few guarantors have");
 
     private static final @Nullable RefusalCode[] BY_ID = new RefusalCode[256];
 
@@ -81,7 +80,6 @@ public enum RefusalCode implements Encodable {
     public RefusalCode toVersion1() {
         return switch (this) {
             case INSUFFICIENT_FUNDS -> REFUND_LIMIT_EXCEEDED;
-            case REFUND_PENDING -> UNAVAILABLE;
             case REVERSAL_NOT_FINAL -> QUORUM_UNAVAILABLE;
             default -> this;
         };

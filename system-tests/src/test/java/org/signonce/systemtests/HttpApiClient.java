@@ -31,6 +31,7 @@ import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.tls.Pem;
 
@@ -82,6 +83,10 @@ final class HttpApiClient implements AutoCloseable {
                 "payment", HexFormat.of().formatHex(payment.encode()),
                 "payment_id", payment.spend().paymentId().toString(),
                 "amount", payment.spend().amount()));
+    }
+
+    static Map<String, Object> createReversal(Payment payment, PaymentId paymentId) {
+        return Map.of("payment", HexFormat.of().formatHex(payment.encode()), "payment_id", paymentId.toString());
     }
 
     Set<String> getSuccessfulOperationIds() {

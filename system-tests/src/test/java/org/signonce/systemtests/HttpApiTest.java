@@ -473,7 +473,10 @@ class HttpApiTest {
 
     private Reply reversePayment(String key, Payment payment) throws Exception {
         return api.sendRequest(
-                0, key, "/v1/reversals", Map.of("payment", HexFormat.of().formatHex(payment.encode())));
+                0,
+                key,
+                "/v1/reversals",
+                HttpApiClient.createReversal(payment, payment.spend().paymentId()));
     }
 
     private Reply get(String path) throws Exception {

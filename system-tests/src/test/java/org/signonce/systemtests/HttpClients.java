@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -216,7 +215,8 @@ final class HttpClients implements Scenario {
 
     private void reversePayment(Payment payment) throws Exception {
         JsonNode answer = postUntilSuccess(
-                "/v1/reversals", Map.of("payment", HexFormat.of().formatHex(payment.encode())));
+                "/v1/reversals",
+                HttpApiClient.createReversal(payment, payment.spend().paymentId()));
         context.getCounters().increment("http." + answer.get("status").asText());
         history.recordReversalReceipt(payment.spend().encode(), 0);
     }

@@ -13,8 +13,8 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.storage.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
-import org.signonce.runtime.storage.Storage;
 
 /**
  * The durable set of intents: spends that may have left the terminal and are neither accepted nor reversed.
@@ -29,6 +29,7 @@ final class IntentLog {
     private static final int CLOSE_TAG = 2;
 
     private final Environment environment;
+    private final LogSeal seal;
     private final RecordLog log;
     private final long flushIntervalNanos;
     private final SequencedSet<Long> openIds = new LinkedHashSet<>();
@@ -38,8 +39,8 @@ final class IntentLog {
 
     IntentLog(Environment environment, long flushIntervalMicros) {
         this.environment = environment;
-        Storage storage = environment.getStorage();
-        this.log = storage.listLogs().contains(LOG_NAME) ? storage.openLog(LOG_NAME) : storage.createLog(LOG_NAME);
+        this.seal = new LogSeal(environment, LOG_NAME);
+        this.log = seal.getLog();
         this.flushIntervalNanos = flushIntervalMicros * 1_000;
         this.nextFlushNanos = environment.getMonotonicNanos();
     }
@@ -79,10 +80,10 @@ final class IntentLog {
         openIds.remove(intentId);
     }
 
-    /** Runs {@code onDurable} when all entries so far are durable. */
+    /** Runs {@code onDurable} when all entries so far are durable and sealed. */
     void awaitDurable(Runnable onDurable) {
         flush();
-        log.awaitDurable(onDurable);
+        seal.update(onDurable);
     }
 
     private void beginEntry(Runnable onDurable) {
@@ -110,5 +111,6 @@ final class IntentLog {
             flushed.forEach(Runnable::run);
             log.deleteBefore(retainedPosition);
         });
+        seal.scheduleUpdate();
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.codec.ByteReader;
@@ -33,7 +34,12 @@ final class ReversalQueue {
     private static final long EXCLUSION_MILLIS = 10_000;
 
     /** One pending reversal. */
-    record Reversal(long intentId, ReversalRequest request) {}
+    record Reversal(long intentId, ReversalRequest request) {
+        /** Only a spend of the tap's own payment ID becomes an intent, and a terminal never submits it again. */
+        NamedReversal toNamedReversal() {
+            return NamedReversal.ofCheckedSpend(request, /* awaitsFinality= */ false);
+        }
+    }
 
     /** Decoded, a request is dozens of objects, and collecting a large backlog of those would pause the taps. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -97,9 +103,9 @@ final class ReversalQueue {
             batches.computeIfAbsent(selectGateway(reversal, excluded), _ -> new ArrayList<>())
                     .add(reversal);
         }
-        batches.forEach((gateway, batch) -> client.reversePayments(
+        batches.forEach((gateway, batch) -> client.reverseTaps(
                 gateway,
-                batch.stream().map(Reversal::request).toList(),
+                batch.stream().map(Reversal::toNamedReversal).toList(),
                 CALL_TIMEOUT,
                 (index, outcome) -> handleOutcome(gateway, batch.get(index), outcome)));
     }

@@ -6,7 +6,8 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.client.ledger.MovementReader;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.NetworkParameters;
-import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.rpc.CallResult;
@@ -26,7 +27,10 @@ final class AccountHandlers {
     private record SettlementView(
             PublicKey merchant,
             long balance,
+            long availableBalance,
+            long reservedBalance,
             long refundDebt,
+            ClaimTotals claims,
             boolean reversalKeyRegistered,
             long sealedHeight,
             long confirmedHeight,
@@ -66,14 +70,7 @@ final class AccountHandlers {
     Consumer<Exchange> prepareStatus(ApiRequest request) {
         PublicKey merchant = request.requireMerchant();
         return limiter.limitAction(
-                merchant,
-                exchange -> fetchProgress(
-                        exchange,
-                        progress -> ledger.getAccount(
-                                merchant,
-                                forwardFailure(
-                                        exchange,
-                                        account -> exchange.sendJson(createView(merchant, account, progress))))));
+                merchant, exchange -> fetchProgress(exchange, progress -> sendStatus(exchange, merchant, progress)));
     }
 
     Consumer<Exchange> prepareReport(ApiRequest request) {
@@ -102,12 +99,24 @@ final class AccountHandlers {
         ledger.getStatus(LedgerRouting.COORDINATOR_PARTITION, forwardFailure(exchange, callback));
     }
 
-    private SettlementView createView(PublicKey merchant, AccountStatus account, PartitionStatus progress) {
+    private void sendStatus(Exchange exchange, PublicKey merchant, PartitionStatus progress) {
+        Consumer<ClaimTotals> onClaims = claims -> ledger.getAccountDetails(
+                merchant,
+                forwardFailure(
+                        exchange, account -> exchange.sendJson(createView(merchant, account, claims, progress))));
+        ledger.getClaimTotals(merchant, forwardFailure(exchange, onClaims));
+    }
+
+    private SettlementView createView(
+            PublicKey merchant, AccountDetails account, ClaimTotals claims, PartitionStatus progress) {
         return new SettlementView(
                 merchant,
-                account.balance(),
-                account.refundDebt(),
-                settlements.isReversalKeyRegistered(account),
+                account.status().balance(),
+                account.getAvailableAmount(),
+                account.reservedAmount(),
+                account.status().refundDebt(),
+                claims,
+                settlements.isReversalKeyRegistered(account.status()),
                 progress.getSealedHeight(),
                 progress.confirmedHeight(),
                 SettlementReport.formatBatchTime(parameters, progress.confirmedHeight()),

@@ -28,6 +28,14 @@ record ApiError(
             false);
     static final ApiError PAYMENT_NOT_FOUND =
             new ApiError(404, "payment_not_found", "the ledger holds no such payment for this API key", "id", false);
+    /** Retryable, so that a terminal that was written without this field keeps its reversal until it is upgraded. */
+    static final ApiError PAYMENT_ID_REQUIRED = new ApiError(
+            409,
+            "payment_id_required",
+            "nothing was reversed; repeat the request with the payment_id that the terminal issued for this tap",
+            "payment_id",
+            true);
+
     static final ApiError TIMED_OUT = new ApiError(
             504, "timed_out", "no quorum arrived within timeout_millis; retry or reverse the payment", null, true);
     static final ApiError PENDING = new ApiError(
@@ -49,11 +57,12 @@ record ApiError(
 
     static ApiError ofRefusal(RefusalCode refusal) {
         int status = switch (refusal) {
-            case NOT_SETTLED, REVERSAL_KEY_UNREGISTERED, REFUND_LIMIT_EXCEEDED, REFUND_ID_REUSED -> 409;
+            case NOT_SETTLED, REVERSAL_KEY_UNREGISTERED, REFUND_LIMIT_EXCEEDED, REFUND_ID_REUSED, INSUFFICIENT_FUNDS ->
+                409;
             default -> refusal.isRetryable() ? 503 : 402;
         };
         String param = switch (refusal) {
-            case WRONG_AMOUNT, REFUND_LIMIT_EXCEEDED -> "amount";
+            case WRONG_AMOUNT, REFUND_LIMIT_EXCEEDED, INSUFFICIENT_FUNDS -> "amount";
             case REFUND_ID_REUSED -> "refund_id";
             case WRONG_PAYMENT_ID -> "payment_id";
             default -> refusal.isRetryable() ? null : "payment";

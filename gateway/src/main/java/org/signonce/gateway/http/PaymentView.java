@@ -12,8 +12,7 @@ import org.signonce.protocol.crypto.NetworkId;
 
 /**
  * The JSON form of a payment. Its {@code id} is the encoded spend, so any gateway can act on it without an index.
- *
- * @param refundedAmount absent from the answers to a submission and a reversal
+ * The last three amounts are those of {@link SettlementOutcome}, and are absent from the answer to a submission.
  */
 record PaymentView(
         String id,
@@ -21,20 +20,34 @@ record PaymentView(
         String paymentId,
         long amount,
         String status,
-        @Nullable Long refundedAmount) {
+        @Nullable Long paidAmount,
+        @Nullable Long refundedAmount,
+        @Nullable Long owedAmount) {
     private static final String ID_PREFIX = "pay_";
     private static final Codec<Spend> SPEND_CODEC = Codec.of(Spend::readFrom);
 
     static PaymentView ofAccepted(Spend spend) {
-        return create(spend, "accepted", null);
-    }
-
-    static PaymentView ofReversal(Spend spend, SettlementOutcome outcome) {
-        return create(spend, formatState(outcome), null);
+        return new PaymentView(
+                formatId(spend),
+                spend.id(),
+                spend.paymentId().toString(),
+                spend.amount(),
+                "accepted",
+                null,
+                null,
+                null);
     }
 
     static PaymentView ofStatus(Spend spend, SettlementOutcome outcome) {
-        return create(spend, formatState(outcome), outcome.refundedAmount());
+        return new PaymentView(
+                formatId(spend),
+                spend.id(),
+                spend.paymentId().toString(),
+                spend.amount(),
+                formatState(outcome),
+                outcome.paidAmount(),
+                outcome.refundedAmount(),
+                outcome.owedAmount());
     }
 
     static String formatId(Spend spend) {
@@ -53,12 +66,7 @@ record PaymentView(
         throw ApiException.ofInvalidParameter("id", "must start with " + ID_PREFIX);
     }
 
-    private static String formatState(SettlementOutcome outcome) {
+    static String formatState(SettlementOutcome outcome) {
         return outcome.state().name().toLowerCase(Locale.ROOT);
-    }
-
-    private static PaymentView create(Spend spend, String status, @Nullable Long refundedAmount) {
-        return new PaymentView(
-                formatId(spend), spend.id(), spend.paymentId().toString(), spend.amount(), status, refundedAmount);
     }
 }

@@ -9,6 +9,7 @@ import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -25,7 +26,8 @@ final class SettlementHandlers {
     private final NetworkId networkId;
     private final SettlementService settlements;
 
-    private record RefundView(String refundId, Hash spendId, long amount) {}
+    private record RefundView(
+            String refundId, Hash spendId, long amount, String status, long refundedAmount, long owedAmount) {}
 
     SettlementHandlers(NetworkId networkId, SettlementService settlements) {
         this.networkId = networkId;
@@ -43,12 +45,19 @@ final class SettlementHandlers {
 
     /** Takes the wallet's bytes instead of an ID, because a terminal must also reverse a payment that got no response. */
     Consumer<Exchange> prepareReversal(ApiRequest request) {
-        Payment payment = SubmissionHandlers.parsePayment(networkId, request.parseBody(List.of("payment")));
-        var reversal = new ReversalRequest(request.credential(), payment);
-        return exchange -> settlements.reversePayments(
+        Parameters fields = request.parseBody(List.of("payment", "payment_id"));
+        Payment payment = SubmissionHandlers.parsePayment(networkId, fields);
+        if (!fields.hasField("payment_id")) {
+            throw new ApiException(ApiError.PAYMENT_ID_REQUIRED);
+        }
+        var reversal = new NamedReversal(
+                SubmissionHandlers.requireNamedTap(payment, fields),
+                new ReversalRequest(request.credential(), payment),
+                /* awaitsFinality= */ true);
+        return exchange -> settlements.reverseTaps(
                 List.of(reversal),
                 outcomes -> sendOutcome(
-                        exchange, outcomes.getFirst(), outcome -> PaymentView.ofReversal(payment.spend(), outcome)));
+                        exchange, outcomes.getFirst(), outcome -> PaymentView.ofStatus(payment.spend(), outcome)));
     }
 
     Consumer<Exchange> prepareRefund(ApiRequest request) {
@@ -70,7 +79,15 @@ final class SettlementHandlers {
         return exchange -> settlements.refundPayments(
                 List.of(refund),
                 outcomes -> sendOutcome(
-                        exchange, outcomes.getFirst(), _ -> new RefundView(refundId, spend.id(), refund.amount())));
+                        exchange,
+                        outcomes.getFirst(),
+                        outcome -> new RefundView(
+                                refundId,
+                                spend.id(),
+                                refund.amount(),
+                                PaymentView.formatState(outcome),
+                                outcome.refundedAmount(),
+                                outcome.owedAmount())));
     }
 
     /** A payment of another merchant or terminal gets the same answer as one that does not exist. */

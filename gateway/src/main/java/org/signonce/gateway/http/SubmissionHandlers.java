@@ -59,6 +59,15 @@ final class SubmissionHandlers {
                 "payment", hex -> Payment.CODEC.decode(networkId, HexFormat.of().parseHex(hex)));
     }
 
+    /** Rejects a payment that was not signed for the tap that {@code payment_id} names, and returns that ID. */
+    static PaymentId requireNamedTap(Payment payment, Parameters fields) {
+        PaymentId paymentId = fields.parseString("payment_id", PaymentId::parse);
+        if (!payment.spend().paymentId().equals(paymentId)) {
+            throw new ApiException(ApiError.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
+        }
+        return paymentId;
+    }
+
     Consumer<Exchange> preparePayment(ApiRequest request) {
         PaymentRequest payment = parseSubmission(request.credential(), request.parseBody(FIELDS));
         return exchange -> submitPayment(exchange, payment, result -> {
@@ -100,7 +109,6 @@ final class SubmissionHandlers {
 
     private PaymentRequest parseSubmission(GatewayCredential credential, Parameters fields) {
         Payment payment = parsePayment(networkId, fields);
-        PaymentId expectedId = fields.parseString("payment_id", PaymentId::parse);
         var request = new PaymentRequest(
                 credential,
                 payment,
@@ -108,9 +116,7 @@ final class SubmissionHandlers {
                 (int) fields.getInteger("timeout_millis", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS),
                 (int) fields.getInteger("extra_votes", 0, Committee.MAX_SIZE, 0),
                 /* includeCertificate= */ false);
-        if (!payment.spend().paymentId().equals(expectedId)) {
-            throw new ApiException(ApiError.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
-        }
+        requireNamedTap(payment, fields);
         return request;
     }
 
@@ -161,7 +167,7 @@ final class SubmissionHandlers {
                     switch (outcomes.getFirst().state()) {
                         case RECEIVED, CONFIRMED -> new Result(PaymentView.ofAccepted(spend), null);
                         case VOIDED, REFUND_DUE -> new Result(null, ApiError.ofRefusal(RefusalCode.REVERSED));
-                        default -> refused;
+                        case REFUSED, UNKNOWN, CLAIMED, REFUNDED, REFUND_OWED -> refused;
                     });
         });
     }

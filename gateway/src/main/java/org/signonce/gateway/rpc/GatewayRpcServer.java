@@ -6,12 +6,14 @@ import java.util.function.Consumer;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.GatewayConfig;
 import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcomeV1;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -24,7 +26,9 @@ import org.signonce.runtime.rpc.Responder;
 public final class GatewayRpcServer {
     private final Environment environment;
     private final Duration replyLinger;
+    private final boolean requiresNamedReversals;
     private final PaymentService payments;
+    private final ReversalService reversals;
     private final SettlementService settlements;
     private final LedgerTimeBound timeBound;
 
@@ -32,11 +36,14 @@ public final class GatewayRpcServer {
             Environment environment,
             GatewayConfig config,
             PaymentService payments,
+            ReversalService reversals,
             SettlementService settlements,
             LedgerTimeBound timeBound) {
         this.environment = environment;
         this.replyLinger = Duration.ofMillis(config.replyLingerMillis());
+        this.requiresNamedReversals = config.requireNamedReversals();
         this.payments = payments;
+        this.reversals = reversals;
         this.settlements = settlements;
         this.timeBound = timeBound;
     }
@@ -46,11 +53,14 @@ public final class GatewayRpcServer {
         network.register(GatewayMethods.SUBMIT_PAYMENTS, this::handlePayments);
         network.register(
                 GatewayMethods.REVERSE_PAYMENTS,
-                (_, requests, responder) -> settlements.reversePayments(
-                        requests.stream().map(NamedReversal::request).toList(), responder::respond));
+                (_, requests, responder) -> settlements.reverseTaps(requests, responder::respond));
+        network.register(
+                GatewayMethods.COMPLETE_SPENDS,
+                (caller, requests, responder) ->
+                        reversals.completeSpends(caller.connectionId(), requests, responder::respond));
         network.register(
                 GatewayMethods.REVERSE_PAYMENTS_V1,
-                (_, requests, responder) -> settlements.reversePayments(requests, adaptToVersion1(responder)));
+                (_, requests, responder) -> handleUnnamedReversals(requests, responder));
         network.register(
                 GatewayMethods.REFUND_PAYMENTS_V1,
                 (_, requests, responder) -> settlements.refundPayments(requests, adaptToVersion1(responder)));
@@ -71,6 +81,22 @@ public final class GatewayRpcServer {
                                 responder::respond,
                                 () -> responder.fail(
                                         ErrorCode.UNAVAILABLE, RefusalCode.NO_TIME_BOUND.getDescription())));
+    }
+
+    /** The refusal is retryable, so that a terminal keeps its reversals until it is upgraded. */
+    private void handleUnnamedReversals(
+            List<ReversalRequest> requests, Responder<List<SettlementOutcomeV1>> responder) {
+        if (requiresNamedReversals) {
+            responder.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "require_named_reversals is set; call " + GatewayMethods.REVERSE_PAYMENTS.name());
+            return;
+        }
+        settlements.reverseTaps(
+                requests.stream()
+                        .map(request -> NamedReversal.ofCheckedSpend(request, /* awaitsFinality= */ false))
+                        .toList(),
+                adaptToVersion1(responder));
     }
 
     private static Consumer<List<SettlementOutcome>> adaptToVersion1(Responder<List<SettlementOutcomeV1>> responder) {

@@ -4,6 +4,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 
 /** Translates the ledger's answers into those of the gateway. */
@@ -12,27 +13,71 @@ final class LedgerOutcomes {
 
     private LedgerOutcomes() {}
 
-    /** Translates the decision on a reversal or a refund. */
+    /**
+     * Translates the decision on a reversal or a refund. A decision does not tell whether the payee has the funds, so a
+     * refund is {@code REFUND_OWED} until {@link #addAmounts} shows otherwise.
+     */
     static SettlementOutcome fromDecision(Decision decision) {
         return switch (decision.outcome()) {
             case VOIDED -> SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
             case REFUND_DUE -> SettlementOutcome.ofState(SettlementOutcome.State.REFUND_DUE);
-            case APPLIED -> SettlementOutcome.ofState(SettlementOutcome.State.REFUNDED);
+            case APPLIED -> SettlementOutcome.ofState(SettlementOutcome.State.REFUND_OWED);
             case UNAUTHORIZED -> SettlementOutcome.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED);
             case NOT_SETTLED -> SettlementOutcome.ofRefusal(RefusalCode.NOT_SETTLED);
             case LIMIT_EXCEEDED -> SettlementOutcome.ofRefusal(RefusalCode.REFUND_LIMIT_EXCEEDED);
+            case INSUFFICIENT_FUNDS -> SettlementOutcome.ofRefusal(RefusalCode.INSUFFICIENT_FUNDS);
             case REFUND_ID_REUSED -> SettlementOutcome.ofRefusal(RefusalCode.REFUND_ID_REUSED);
             case UNKNOWN_LOCK -> SettlementOutcome.ofRefusal(RefusalCode.UNKNOWN_LOCK);
             case UNKNOWN_COMMITTEE -> SettlementOutcome.ofRefusal(RefusalCode.UNKNOWN_COMMITTEE);
             case LOCK_MISMATCH -> SettlementOutcome.ofRefusal(RefusalCode.LOCK_MISMATCH);
             case RANGE_OUT_OF_BOUNDS -> SettlementOutcome.ofRefusal(RefusalCode.RANGE_OUT_OF_BOUNDS);
             case LOCK_RECLAIMED -> SettlementOutcome.ofRefusal(RefusalCode.LOCK_EXPIRED);
-            default -> UNAVAILABLE;
+            // None of these answers a gateway's well-formed operation, so the client must keep its request.
+            case SETTLED,
+                    SETTLED_TO_ACCOUNT,
+                    RETURNED,
+                    CLAIMED,
+                    CLAIM_VOIDED,
+                    INVALID_SIGNATURE,
+                    INSUFFICIENT_VOTES,
+                    WRONG_PARTITION,
+                    INVALID_TERMS,
+                    ALREADY_REGISTERED,
+                    UNKNOWN_OPERATOR,
+                    IRREVERSIBLE,
+                    BOND_FROZEN,
+                    INVALID_EVIDENCE -> UNAVAILABLE;
         };
     }
 
+    /** Translates the state alone. The amounts are 0. */
     static SettlementOutcome fromStatus(SpendStatus status) {
-        return new SettlementOutcome(getState(status), null, status.refundedAmount());
+        return SettlementOutcome.ofState(getState(status));
+    }
+
+    static SettlementOutcome fromDetails(SpendDetails details) {
+        SpendDetails.Refunds refunds = details.refunds();
+        return new SettlementOutcome(
+                getState(details.status()),
+                null,
+                details.getPaidAmount(),
+                refunds.receivedAmount() + refunds.inTransitAmount(),
+                refunds.owedAmount());
+    }
+
+    /** Returns whether {@code outcome}, a result of {@link #fromDecision}, orders the payee to pay back. */
+    static boolean ordersRepayment(SettlementOutcome outcome) {
+        return outcome.state() == SettlementOutcome.State.REFUND_DUE
+                || outcome.state() == SettlementOutcome.State.REFUND_OWED;
+    }
+
+    /** Combines a decision that {@link #ordersRepayment} with the result of a later status query. */
+    static SettlementOutcome addAmounts(SettlementOutcome decided, SettlementOutcome status) {
+        if (status.refusal() != null) {
+            return status;
+        }
+        boolean isFundedRefund = decided.state() == SettlementOutcome.State.REFUND_OWED && status.owedAmount() == 0;
+        return status.withState(isFundedRefund ? SettlementOutcome.State.REFUNDED : decided.state());
     }
 
     private static SettlementOutcome.State getState(SpendStatus status) {

@@ -1,16 +1,20 @@
 package org.signonce.gateway.settlement;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.RefundRequest;
-import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -23,12 +27,11 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Serves refunds and status queries, independently of the transport. Used on the event loop.
+ * Serves reversals, refunds and status queries, independently of the transport. Used on the event loop.
  *
  * <p>Each method passes one outcome per request to its callback, possibly inside the call.
  */
 public final class SettlementService {
-
     private final Environment environment;
     private final NetworkId networkId;
     private final Authorizer authorizer;
@@ -57,9 +60,13 @@ public final class SettlementService {
         this.queryLimiter = new RequestLimiter<>(isCongested);
     }
 
-    /** A reversal is answered once it has the ledger's receipt and, if voided, its completion is durably queued. */
-    public void reversePayments(List<ReversalRequest> requests, Consumer<List<SettlementOutcome>> callback) {
-        reversals.reversePayments(requests, false, callback);
+    /** Refuses each spend that is not of its named tap. All reversals await finality if one of them asks for it. */
+    public void reverseTaps(List<NamedReversal> requests, Consumer<List<SettlementOutcome>> callback) {
+        List<@Nullable SettlementOutcome> refusals = new ArrayList<>(requests.size());
+        for (NamedReversal request : requests) {
+            refusals.add(request.matchesSpend() ? null : SettlementOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
+        }
+        RequestLimiter.serveRemaining(requests, refusals, this::submitReversals, callback);
     }
 
     public void refundPayments(List<RefundRequest> requests, Consumer<List<SettlementOutcome>> callback) {
@@ -67,19 +74,15 @@ public final class SettlementService {
                 request -> request.credential().isMerchantWide()
                         ? authorizer.checkPayee(request.credential(), request.spend())
                         : RefusalCode.UNAUTHENTICATED;
-        RequestLimiter.Work<RefundRequest> work = (admitted, onDecided) -> submitOperations(
-                admitted,
-                request -> signOperation(new Operation.Refund(request.spend(), request.amount()), request.refundId()),
-                onDecided);
-        orderLimiter.serveRequests(requests, request -> request.credential().merchant(), check, work, callback);
+        orderLimiter.serveRequests(
+                requests, request -> request.credential().merchant(), check, this::submitRefunds, callback);
     }
 
     public void getPaymentStatuses(List<StatusRequest> requests, Consumer<List<SettlementOutcome>> callback) {
         Function<StatusRequest, @Nullable RefusalCode> check =
                 request -> authorizer.checkPayee(request.credential(), request.spend());
-        RequestLimiter.Work<StatusRequest> work = (admitted, onAnswered) -> ledger.getSpendStatuses(
-                admitted.stream().map(StatusRequest::spend).toList(),
-                result -> onAnswered.accept(translateResult(result, admitted.size(), LedgerOutcomes::fromStatus)));
+        RequestLimiter.Work<StatusRequest> work = (admitted, onAnswered) ->
+                fetchStatuses(admitted.stream().map(StatusRequest::spend).toList(), onAnswered);
         queryLimiter.serveRequests(requests, request -> request.credential().merchant(), check, work, callback);
     }
 
@@ -88,18 +91,56 @@ public final class SettlementService {
         return reversalKey.getPublicKey().equals(account.reversalKey());
     }
 
-    private <Q> void submitOperations(
-            List<Q> requests, Function<Q, SignedOperation> signer, Consumer<List<SettlementOutcome>> callback) {
-        environment.offload(
-                () -> requests.stream().map(signer).toList(),
-                operations -> ledger.submitOperations(
-                        operations,
-                        result -> callback.accept(
-                                translateResult(result, requests.size(), LedgerOutcomes::fromDecision))));
+    private void submitReversals(List<NamedReversal> requests, Consumer<List<SettlementOutcome>> callback) {
+        List<Spend> spends = requests.stream()
+                .map(named -> named.request().signedSpend().spend())
+                .toList();
+        reversals.reversePayments(
+                requests.stream().map(NamedReversal::request).toList(),
+                requests.stream().anyMatch(NamedReversal::awaitsFinality),
+                outcomes -> fetchAmounts(spends, outcomes, callback));
     }
 
-    private SignedOperation signOperation(Operation operation, long nonce) {
-        return SignedOperation.sign(networkId, operation, nonce, reversalKey);
+    private void submitRefunds(List<RefundRequest> requests, Consumer<List<SettlementOutcome>> callback) {
+        List<Spend> spends = requests.stream().map(RefundRequest::spend).toList();
+        environment.offload(
+                () -> requests.stream().map(this::signRefund).toList(),
+                operations -> ledger.submitOperations(
+                        operations,
+                        result -> fetchAmounts(
+                                spends,
+                                translateResult(result, requests.size(), LedgerOutcomes::fromDecision),
+                                callback)));
+    }
+
+    private SignedOperation signRefund(RefundRequest request) {
+        return SignedOperation.sign(
+                networkId, new Operation.Refund(request.spend(), request.amount()), request.refundId(), reversalKey);
+    }
+
+    /** Adds what is paid back and what is owed to each of {@code outcomes} that orders a repayment. */
+    private void fetchAmounts(
+            List<Spend> spends, List<SettlementOutcome> outcomes, Consumer<List<SettlementOutcome>> callback) {
+        List<Integer> indexes = IntStream.range(0, outcomes.size())
+                .filter(index -> LedgerOutcomes.ordersRepayment(outcomes.get(index)))
+                .boxed()
+                .toList();
+        if (indexes.isEmpty()) {
+            callback.accept(outcomes);
+            return;
+        }
+        fetchStatuses(indexes.stream().map(spends::get).toList(), statuses -> {
+            List<SettlementOutcome> completed = new ArrayList<>(outcomes);
+            Iterator<SettlementOutcome> remaining = statuses.iterator();
+            indexes.forEach(
+                    index -> completed.set(index, LedgerOutcomes.addAmounts(outcomes.get(index), remaining.next())));
+            callback.accept(completed);
+        });
+    }
+
+    private void fetchStatuses(List<Spend> spends, Consumer<List<SettlementOutcome>> callback) {
+        ledger.getSpendDetails(
+                spends, result -> callback.accept(translateResult(result, spends.size(), LedgerOutcomes::fromDetails)));
     }
 
     private static <R> List<SettlementOutcome> translateResult(

@@ -64,6 +64,10 @@ public record SettlementOutcome(
                 : new SettlementOutcome(state, null, reader.readVarint(), reader.readVarint(), reader.readVarint());
     }
 
+    public SettlementOutcome withState(State newState) {
+        return new SettlementOutcome(newState, null, paidAmount, refundedAmount, owedAmount);
+    }
+
     /** Returns whether the ledger has given a receipt for a reversal of the spend. */
     public boolean isReversed() {
         return state == State.VOIDED || state == State.REFUND_DUE;
