@@ -73,7 +73,12 @@ final class BucketHistory {
             case VOTE -> history.voterMask |= getMemberBit(history, EventRouter.readKey(fields));
             case PROBE -> addProbe(history, EventRouter.readKey(fields), fields.get() == 1);
             case CERTIFICATE -> history.addShownVotes(fields.getLong(), fields.getLong());
-            case SPEND_RECEIPT -> addReceipt(history, fields.getLong(), fields.get() == 1);
+            case SPEND_RECEIPT -> addReceipt(history, fields);
+            case SUBMISSION -> addSubmission(history, fields.getLong(), fields.get() == 1);
+            case FINAL_REVERSAL -> {
+                history.hasReversalReceipt = true;
+                history.finalReversalTimeMs = Math.min(history.finalReversalTimeMs, fields.getLong());
+            }
             case REVERSAL_RECEIPT -> history.hasReversalReceipt = true;
             case REFUND -> {
                 history.isRefundRequested = true;
@@ -97,6 +102,7 @@ final class BucketHistory {
             return;
         }
         history.acceptedTapCount++;
+        history.acceptedVoterMask |= voterMask;
         SpendFields spend = history.spend;
         if (sender == SenderKind.INVALID || price != spend.amount()) {
             findings.addViolation(
@@ -127,9 +133,22 @@ final class BucketHistory {
         }
     }
 
-    private static void addReceipt(SpendEvents history, long height, boolean refused) {
+    private static void addReceipt(SpendEvents history, ByteBuffer fields) {
+        long height = fields.getLong();
+        boolean refused = fields.get() == 1;
+        // The first version of the record ends here.
+        if (fields.hasRemaining() && !refused) {
+            history.receiptTimeMs = Math.min(history.receiptTimeMs, fields.getLong());
+        }
         history.isReceiptRefusal = refused && (history.receiptHeight < 0 || history.isReceiptRefusal);
         history.receiptHeight = getEarlierHeight(history.receiptHeight, height);
+    }
+
+    private static void addSubmission(SpendEvents history, long sendTimeMs, boolean accepted) {
+        history.firstSendTimeMs = Math.min(history.firstSendTimeMs, sendTimeMs);
+        if (accepted) {
+            history.lastAcceptedSendTimeMs = Math.max(history.lastAcceptedSendTimeMs, sendTimeMs);
+        }
     }
 
     private void addEntry(LedgerEntry entry, long height, long order) {

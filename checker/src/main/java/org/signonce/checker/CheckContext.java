@@ -10,6 +10,7 @@ record CheckContext(
         ClaimChecker claims,
         LedgerChecker ledger,
         ReturnDeadlines deadlines,
+        OutageIntervals ledgerOutages,
         Findings findings) {
 
     static CheckContext create(NetworkFacts facts) {
@@ -21,6 +22,7 @@ record CheckContext(
                 new ClaimChecker(),
                 new LedgerChecker(facts, findings),
                 new ReturnDeadlines(facts),
+                new OutageIntervals(),
                 findings);
     }
 

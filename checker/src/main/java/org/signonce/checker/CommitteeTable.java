@@ -45,6 +45,11 @@ final class CommitteeTable {
         equivocators.add(operator);
     }
 
+    /** Returns whether fewer than 2k - n members of {@code committee} equivocate. */
+    boolean isWithinFaultBound(Committee committee) {
+        return committee.operators().stream().filter(equivocators::contains).count() < committee.getQuorumOverlap();
+    }
+
     boolean isEquivocator(Bytes32 operator) {
         return equivocators.contains(operator);
     }

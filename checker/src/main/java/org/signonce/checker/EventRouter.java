@@ -67,7 +67,7 @@ final class EventRouter {
 
     private void routeRecord(HistoryReader.Block block, RecordType type, ByteBuffer fields) {
         switch (type) {
-            case TAP, VOTE, PROBE, CERTIFICATE, SPEND_RECEIPT, REVERSAL_RECEIPT, REFUND -> {
+            case TAP, VOTE, PROBE, CERTIFICATE, SPEND_RECEIPT, REVERSAL_RECEIPT, REFUND, SUBMISSION, FINAL_REVERSAL -> {
                 Bytes32 owner = SpendFields.peekOwner(HistoryReader.readByteString(fields.duplicate()));
                 if (type == RecordType.TAP && isFirstPass) {
                     countTap(fields.duplicate());
@@ -76,7 +76,14 @@ final class EventRouter {
             }
             case RECLAIM_RECEIPT -> buckets.addEvent(readKey(fields.duplicate()), type.ordinal(), 0, 0, fields);
             case LEDGER_PAGE -> routePage(block, fields);
-            case EVIDENCE, EQUIVOCATOR, LEDGER_HEADER, INVALID_REQUEST, SEAL, OUTAGE -> {
+            case EVIDENCE,
+                    EQUIVOCATOR,
+                    LEDGER_HEADER,
+                    INVALID_REQUEST,
+                    SEAL,
+                    OUTAGE,
+                    GATEWAY_CONVICTION,
+                    LEDGER_OUTAGE -> {
                 if (isFirstPass) {
                     addNetworkRecord(type, fields);
                 }
@@ -105,6 +112,8 @@ final class EventRouter {
             }
             case SEAL -> context.deadlines().addSeal(fields.getLong(), fields.getLong());
             case OUTAGE -> context.deadlines().addOutage(fields.getLong(), fields.getLong());
+            case LEDGER_OUTAGE -> context.ledgerOutages().addOutage(fields.getLong(), fields.getLong());
+            case GATEWAY_CONVICTION -> context.evidence().addGatewayConviction(readKey(fields), fields.getLong());
             case LEDGER_HEADER ->
                 context.ledger().addBatch(BatchFields.read(HistoryReader.readByteString(fields), hasher));
             case EVIDENCE -> {

@@ -5,10 +5,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.SpendFields;
 
-/** When independent subscribers first received each piece of evidence. Thread-safe. */
+/** When independent subscribers first received each piece of evidence, and when the gateways knew each conviction. Thread-safe. */
 final class EvidenceArrivals {
     static final long NEVER = Long.MAX_VALUE;
 
@@ -19,6 +20,8 @@ final class EvidenceArrivals {
 
     private final Map<Equivocation, Long> timesMs = new ConcurrentHashMap<>();
     private final Map<Bytes32, Integer> entryCounts = new ConcurrentHashMap<>();
+    private final Map<Bytes32, Long> gatewayConvictionTimesMs = new ConcurrentHashMap<>();
+    private final LongAccumulator firstConvictionTimeMs = new LongAccumulator(Math::min, NEVER);
     private final Queue<String> invalidEvidence = new ConcurrentLinkedQueue<>();
 
     void addEvidence(SpendFields first, SpendFields second, Bytes32 operator, boolean verified, long timeMs) {
@@ -26,12 +29,28 @@ final class EvidenceArrivals {
             invalidEvidence.add("spends %s and %s against operator %s".formatted(first.id(), second.id(), operator));
             return;
         }
+        firstConvictionTimeMs.accumulate(timeMs);
         Equivocation equivocation = new Equivocation(operator, Set.of(first.id(), second.id()));
         if (timesMs.putIfAbsent(equivocation, timeMs) == null) {
             entryCounts.merge(operator, 1, Integer::sum);
         } else {
             timesMs.merge(equivocation, timeMs, Math::min);
         }
+    }
+
+    void addGatewayConviction(Bytes32 operator, long timeMs) {
+        gatewayConvictionTimesMs.merge(operator, timeMs, Math::min);
+        firstConvictionTimeMs.accumulate(timeMs);
+    }
+
+    /** Returns when every gateway had reported the conviction of {@code operator}, or {@link #NEVER}. */
+    long getGatewayConvictionTimeMs(Bytes32 operator) {
+        return gatewayConvictionTimesMs.getOrDefault(operator, NEVER);
+    }
+
+    /** Returns when a feed or the gateways first showed any operator as convicted, or {@link #NEVER}. */
+    long getFirstConvictionTimeMs() {
+        return firstConvictionTimeMs.get();
     }
 
     /** Returns when evidence of these two votes first arrived, or {@link #NEVER}. */

@@ -54,6 +54,7 @@ public final class HistoryChecker {
             buckets.drainBucket(bucketIndex, bucket::addEvent);
             new OverlapChecker(context, bucket).checkOverlaps();
             new SettlementChecker(context, bucket).checkSettlement();
+            new AcceptanceChecker(context).checkAcceptances(bucket);
             bucket.accounts.checkAccounts();
         });
     }

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.signonce.checker.wire.Bytes32;
-import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 
 /** Finds every pair of conflicting spends in one bucket and checks P1 and P2 on it. */
 final class OverlapChecker {
@@ -29,8 +28,7 @@ final class OverlapChecker {
     void checkOverlaps() {
         bucket.locks.values().forEach(this::sweepLock);
         for (SpendEvents history : bucket.spends.values()) {
-            boolean isClaim = history.outcome == SpendOutcome.CLAIMED || history.outcome == SpendOutcome.CLAIM_VOIDED;
-            if (isClaim && !spendsOverlappingSettled.contains(history.spend.id())) {
+            if (history.isClaim() && !spendsOverlappingSettled.contains(history.spend.id())) {
                 findings.addViolation(
                         Check.CLAIM_MISMATCH, "spend %s is a claim, but overlaps no settled spend", history.spend.id());
             }
@@ -44,7 +42,9 @@ final class OverlapChecker {
         lock.uses.sort(Comparator.comparingLong(LockEvents.Use::start));
         List<LockEvents.Use> open = new ArrayList<>();
         for (LockEvents.Use use : lock.uses) {
-            if (use.spend().voterMask != 0 || use.spend().hasQuorum()) {
+            if (use.spend().voterMask != 0
+                    || use.spend().hasQuorum()
+                    || use.spend().hasSubmission()) {
                 open.removeIf(earlier -> earlier.end() <= use.start());
                 open.forEach(earlier -> checkPair(earlier.spend(), use.spend()));
                 open.add(use);
@@ -58,12 +58,8 @@ final class OverlapChecker {
         if (firstId.equals(secondId) || !checkedPairs.add(Set.of(firstId, secondId))) {
             return;
         }
-        if (first.hasConsumedInputs()) {
-            spendsOverlappingSettled.add(secondId);
-        }
-        if (second.hasConsumedInputs()) {
-            spendsOverlappingSettled.add(firstId);
-        }
+        addConflict(first, second);
+        addConflict(second, first);
         if (first.hasConsumedInputs() && second.hasConsumedInputs()) {
             findings.addViolation(
                     Check.RANGE_PAID_TWICE, "conflicting spends %s and %s both settled", firstId, secondId);
@@ -81,6 +77,13 @@ final class OverlapChecker {
                         secondId,
                         equivocatorCount);
             }
+        }
+    }
+
+    private void addConflict(SpendEvents history, SpendEvents conflicting) {
+        if (conflicting.hasConsumedInputs()) {
+            spendsOverlappingSettled.add(history.spend.id());
+            history.conflictReceiptTimeMs = Math.min(history.conflictReceiptTimeMs, conflicting.receiptTimeMs);
         }
     }
 

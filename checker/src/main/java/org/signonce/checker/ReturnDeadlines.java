@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.signonce.checker.history.NetworkFacts;
@@ -28,11 +26,9 @@ final class ReturnDeadlines {
 
     private final long intervalMs;
     private final NavigableMap<Long, Long> sealTimesMs = new ConcurrentSkipListMap<>();
-    private final Queue<Outage> outages = new ConcurrentLinkedQueue<>();
+    private final OutageIntervals outages = new OutageIntervals();
     private final Map<Integer, CommitteeActivity> activities = new ConcurrentHashMap<>();
     private final Map<Integer, List<AvailableBatch>> availableBatches = new ConcurrentHashMap<>();
-
-    private record Outage(long startMs, long endMs) {}
 
     private record AvailableBatch(long height, long startMs, boolean hasBacklog) {}
 
@@ -49,7 +45,7 @@ final class ReturnDeadlines {
     }
 
     void addOutage(long startMs, long endMs) {
-        outages.add(new Outage(startMs, endMs));
+        outages.addOutage(startMs, endMs);
     }
 
     void addHonestTap(int committeeId, long timeMs, boolean isAccepted) {
@@ -99,8 +95,7 @@ final class ReturnDeadlines {
 
     /** A long batch means that the ledger stalled, and a short one that its start was observed late. */
     private boolean isAvailable(CommitteeActivity activity, long startMs, long endMs) {
-        if (Math.abs(endMs - startMs - intervalMs) > intervalMs / 4
-                || outages.stream().anyMatch(outage -> outage.startMs <= endMs && startMs <= outage.endMs)) {
+        if (Math.abs(endMs - startMs - intervalMs) > intervalMs / 4 || outages.overlaps(startMs, endMs)) {
             return false;
         }
         for (long second = startMs / 1_000; second <= endMs / 1_000; second++) {

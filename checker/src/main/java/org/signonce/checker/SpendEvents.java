@@ -22,6 +22,18 @@ final class SpendEvents {
     boolean isRefundAcknowledged;
     long receiptHeight = -1;
     boolean isReceiptRefusal;
+    /** When a client first held a receipt that took the certificate. */
+    long receiptTimeMs = EvidenceArrivals.NEVER;
+    /** The earliest {@link #receiptTimeMs} among the conflicting spends that consumed their inputs. */
+    long conflictReceiptTimeMs = EvidenceArrivals.NEVER;
+
+    long firstSendTimeMs = EvidenceArrivals.NEVER;
+    /** When the last submission that a gateway accepted was sent, or -1. */
+    long lastAcceptedSendTimeMs = -1;
+
+    long finalReversalTimeMs = EvidenceArrivals.NEVER;
+    /** The votes of the certificate that a gateway accepted, or 0 if unknown. */
+    long acceptedVoterMask;
 
     /** The members that are known to have signed, from any source. */
     long voterMask;
@@ -63,12 +75,20 @@ final class SpendEvents {
         return shownTimesMs == null ? EvidenceArrivals.NEVER : shownTimesMs[memberIndex];
     }
 
+    boolean hasSubmission() {
+        return firstSendTimeMs != EvidenceArrivals.NEVER;
+    }
+
     boolean hasQuorum() {
         return acceptedTapCount > 0 || outcome != null || committee.isQuorum(voterMask);
     }
 
     boolean hasConsumedInputs() {
         return outcome != null && outcome.consumesInputs();
+    }
+
+    boolean isClaim() {
+        return outcome == SpendOutcome.CLAIMED || outcome == SpendOutcome.CLAIM_VOIDED;
     }
 
     boolean isPayeeCredited() {

@@ -210,14 +210,14 @@ class HistoryCheckerTest {
 
         private void submitRefusedCertificateThenReclaim(long receiptHeight) throws Exception {
             history.writer.recordCertificate(next.bytes(), FIRST_QUORUM, 0);
-            history.writer.recordSpendReceipt(next.bytes(), receiptHeight, true);
+            history.writer.recordSpendReceipt(next.bytes(), receiptHeight, true, 0);
             history.sealUntilOpen(FALLBACK_HEIGHT);
             history.reclaimLock(lock, LOCK_AMOUNT - 100);
         }
 
         @Test
         void reportsAReceiptWithoutAnEntry() throws Exception {
-            history.writer.recordSpendReceipt(next.bytes(), 2, false);
+            history.writer.recordSpendReceipt(next.bytes(), 2, false, 0);
             expectViolations(Check.RECEIPT_LOST);
         }
 

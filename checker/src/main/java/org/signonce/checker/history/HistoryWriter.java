@@ -60,9 +60,22 @@ public final class HistoryWriter implements AutoCloseable {
         beginRecord(RecordType.CERTIFICATE, 16, spend).putLong(voterMask).putLong(timeMs);
     }
 
-    /** Records the ledger's receipt for a certificate that a client submitted itself. */
-    public synchronized void recordSpendReceipt(byte[] spend, long receiptHeight, boolean refused) {
-        beginRecord(RecordType.SPEND_RECEIPT, 9, spend).putLong(receiptHeight).put((byte) (refused ? 1 : 0));
+    /** Records the ledger's receipt for a certificate that a client submitted itself, and when the receipt arrived. */
+    public synchronized void recordSpendReceipt(byte[] spend, long receiptHeight, boolean refused, long timeMs) {
+        beginRecord(RecordType.SPEND_RECEIPT, 17, spend)
+                .putLong(receiptHeight)
+                .put((byte) (refused ? 1 : 0))
+                .putLong(timeMs);
+    }
+
+    /** Records one request to a gateway to accept {@code spend}. A spend has this record for all its requests or none. */
+    public synchronized void recordSubmission(byte[] spend, long sendTimeMs, boolean accepted) {
+        beginRecord(RecordType.SUBMISSION, 9, spend).putLong(sendTimeMs).put((byte) (accepted ? 1 : 0));
+    }
+
+    /** Records a gateway's answer that a reversal is final, which no later submission may contradict. */
+    public synchronized void recordFinalReversal(byte[] spend, long timeMs) {
+        beginRecord(RecordType.FINAL_REVERSAL, 8, spend).putLong(timeMs);
     }
 
     /** Records that a terminal learned that its reversal has a receipt. */
@@ -120,6 +133,16 @@ public final class HistoryWriter implements AutoCloseable {
     /** Records a fault during which a quorum, a writable gateway or the ledger may have been unreachable. */
     public synchronized void recordOutage(long startMs, long endMs) {
         beginRecord(RecordType.OUTAGE, 16).putLong(startMs).putLong(endMs);
+    }
+
+    /** Records a fault during which a guarantor may have been unable to read the ledger. */
+    public synchronized void recordLedgerOutage(long startMs, long endMs) {
+        beginRecord(RecordType.LEDGER_OUTAGE, 16).putLong(startMs).putLong(endMs);
+    }
+
+    /** Records that every gateway had reported this operator as convicted by {@code timeMs}. */
+    public synchronized void recordGatewayConviction(byte[] operatorKey, long timeMs) {
+        beginRecord(RecordType.GATEWAY_CONVICTION, 8, operatorKey).putLong(timeMs);
     }
 
     /** Completes the file. The checker rejects a file that was not closed. */

@@ -16,5 +16,9 @@ public enum RecordType {
     LEDGER_PAGE,
     INVALID_REQUEST,
     SEAL,
-    OUTAGE
+    OUTAGE,
+    SUBMISSION,
+    FINAL_REVERSAL,
+    GATEWAY_CONVICTION,
+    LEDGER_OUTAGE
 }

@@ -20,6 +20,10 @@ public final class Adversaries {
                         new ReplayScenario(cheating.replays()),
                         new WithholdingScenario(cheating.withheldCertificates()),
                         new DoubleSpendScenario(cheating.doubleSpends()),
+                        new CoinReuseScenario(cheating.coinReuse()),
+                        new PartialOverlapScenario(cheating.partialOverlaps()),
+                        new MisnamedReversalScenario(cheating.misnamedReversals()),
+                        new ResubmissionScenario(cheating.resubmissions()),
                         new FallbackScenario(cheating.fallback()))
                 .filter(PeriodicScenario::isEnabled)
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -27,9 +31,13 @@ public final class Adversaries {
             scenarios.add(new DishonestOperators(
                     workload.operators(), workload.topology().operators()));
         }
+        boolean hasEquivocator = workload.operators().stream()
+                .anyMatch(operator -> operator.behavior() == OperatorSpec.Behavior.EQUIVOCATING);
         if (!scenarios.isEmpty()) {
-            scenarios.add(new EvidenceSubscriber(workload.operators().stream()
-                    .anyMatch(operator -> operator.behavior() == OperatorSpec.Behavior.EQUIVOCATING)));
+            scenarios.add(new EvidenceSubscriber(hasEquivocator));
+        }
+        if (hasEquivocator) {
+            scenarios.add(new ConvictionRecorder());
         }
         return scenarios;
     }

@@ -1,5 +1,6 @@
 package org.signonce.testkit.adversary;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -13,17 +14,25 @@ import org.signonce.client.terminal.TapResult;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.ledger.BlockingLedgerClient;
 import org.signonce.testkit.load.WalletKeys;
 
 /** The connections, history and counters of one scenario. Its methods block, and are thread-safe. */
 final class Attacker {
+    private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(5);
+
     private final RunContext context;
     private final String name;
     private final HistoryWriter history;
@@ -32,6 +41,7 @@ final class Attacker {
     private final ProductionEnvironment environment;
     private final RandomGenerator random;
     private volatile boolean isMeasuring;
+    private volatile long measureStartMillis;
 
     Attacker(RunContext context, String name) {
         this.context = context;
@@ -100,6 +110,67 @@ final class Attacker {
                 | getBehaviorMask(getCommittee(committeeId), OperatorSpec.Behavior.EQUIVOCATING);
     }
 
+    /**
+     * Returns the equivocators and as few honest members as complete a quorum, starting at a random one. It takes no
+     * honest member of {@code excludedMask}, so the result may be smaller than a quorum.
+     */
+    int chooseMinimalQuorum(int committeeId, int excludedMask) {
+        Committee committee = getCommittee(committeeId);
+        int mask = getBehaviorMask(committee, OperatorSpec.Behavior.EQUIVOCATING);
+        int candidateMask = getHonestMask(committeeId) & ~excludedMask;
+        int firstMember = random.nextInt(committee.size());
+        for (int step = 0; step < committee.size() && Integer.bitCount(mask) < committee.threshold(); step++) {
+            mask |= candidateMask & (1 << ((firstMember + step) % committee.size()));
+        }
+        return mask;
+    }
+
+    /** Returns the mask of the members that give a valid vote, however late. */
+    int getVotingMask(int committeeId) {
+        return getResponsiveMask(committeeId) | getBehaviorMask(getCommittee(committeeId), OperatorSpec.Behavior.SLOW);
+    }
+
+    /** Asks the members in {@code askedMask} for their votes on {@code payment}, which no receiver sees. */
+    CertificateBuilder collectVotes(Payment payment, int askedMask) throws InterruptedException {
+        var builder =
+                new CertificateBuilder(payment, getCommittee(payment.spend().committeeId()), askedMask);
+        voteCollector.collectAllAnswers(List.of(builder), VOTE_TIMEOUT);
+        return builder;
+    }
+
+    /** Signs a spend of {@code coins} to {@code account}. */
+    Payment signToAccount(Coins coins, PublicKey account) {
+        return coins.signPayment(new Payee.Account(account), PaymentId.createRandom(0, random));
+    }
+
+    Payment signToOwner(Coins coins) {
+        return signToAccount(coins, coins.ownerKey().getPublicKey());
+    }
+
+    /** Counts {@code outcome} under {@code counterPrefix} by its refusal code or its status, and returns it. */
+    PaymentOutcome countOutcome(String counterPrefix, PaymentOutcome outcome) {
+        Enum<?> label = outcome.refusal() != null ? outcome.refusal() : outcome.status();
+        addCount(counterPrefix + "." + label.name().toLowerCase(Locale.ROOT), 1);
+        return outcome;
+    }
+
+    /** Waits until the bonds have paid their claims, which happens when the claim window closes. */
+    void awaitClaimPayments(long timeoutMillis) throws InterruptedException {
+        BlockingLedgerClient ledger = context.getLedger();
+        // Claims reach the bond's partition with the batch that holds them.
+        ledger.awaitSealed(0, ledger.fetchSealedHeight() + 2);
+        long deadlineMillis = System.currentTimeMillis() + timeoutMillis;
+        for (OperatorSpec operator : context.getWorkload().operators()) {
+            PublicKey key = operator.getOperatorKey(context.getDirectory());
+            BondStatus bond = ledger.runCall((client, callback) -> client.getBond(key, callback));
+            while (bond.pendingClaimAmount() > 0 && bond.amount() > 0 && System.currentTimeMillis() < deadlineMillis) {
+                Thread.sleep(500);
+                bond = ledger.runCall((client, callback) -> client.getBond(key, callback));
+            }
+            addCount("max_frozen_bonds.operator_" + operator.operator(), bond.isFrozen() ? 1 : 0);
+        }
+    }
+
     /** Creates owners in this worker's key range; {@code purpose} separates the key sets of one scenario. */
     WalletKeys createOwnerKeys(String purpose, int count) {
         NetworkId networkId = getParameters().networkId();
@@ -129,7 +200,15 @@ final class Attacker {
     }
 
     void beginMeasuring() {
+        measureStartMillis = System.currentTimeMillis();
         isMeasuring = true;
+    }
+
+    /** Sleeps until the next multiple of {@code intervalMillis} after the start of the measured interval, unless it is 0. */
+    void awaitBurst(long intervalMillis) throws InterruptedException {
+        if (intervalMillis > 0) {
+            Thread.sleep(Math.floorMod(measureStartMillis - System.currentTimeMillis(), intervalMillis));
+        }
     }
 
     /** Counts only from the start of the measured interval. */
@@ -147,8 +226,9 @@ final class Attacker {
         List<Decision> decisions = certificates.isEmpty()
                 ? List.of()
                 : context.getLedger().runCall((ledger, callback) -> ledger.submitCertificates(certificates, callback));
+        long receiptTimeMs = System.currentTimeMillis();
         // A stalled ledger has seen nothing before it answers, so a late answer moves the time of showing.
-        long shownTimeMs = Math.max(sendTimeMs, System.currentTimeMillis() - 1_000);
+        long shownTimeMs = Math.max(sendTimeMs, receiptTimeMs - 1_000);
         for (int index = 0; index < builders.size(); index++) {
             CertificateBuilder builder = builders.get(index);
             Decision decision = decisions.get(index);
@@ -157,7 +237,7 @@ final class Attacker {
                 history.recordCertificate(spend, builder.getVoterMask(), shownTimeMs);
             }
             history.recordSpendReceipt(
-                    spend, decision.height(), decision.outcome().isRefusal());
+                    spend, decision.height(), decision.outcome().isRefusal(), receiptTimeMs);
             addCount(name + ".ledger." + decision.outcome().getExternalName(), 1);
         }
         return decisions;

@@ -15,8 +15,14 @@ public record CheatingSpec(
         Rate replays,
         Withholding withheldCertificates,
         DoubleSpends doubleSpends,
+        CoinReuse coinReuse,
+        PartialOverlaps partialOverlaps,
+        Rate misnamedReversals,
+        Rate resubmissions,
         Fallback fallback) {
     private static final long MAX_DELAY_MS = 3_600_000;
+
+    private static final long MAX_BURST_INTERVAL_MILLIS = 300_000;
 
     private static final CheatingSpec DEFAULT = new CheatingSpec(
             new Probes(0, /* delayMillis= */ 15_000),
@@ -29,7 +35,14 @@ public record CheatingSpec(
             new Rate(0),
             new Rate(0),
             new Withholding(0, /* maxDelayMillis= */ 10_000),
-            new DoubleSpends(0, List.of(Delivery.values()), /* claimTimeoutMillis= */ 0),
+            new DoubleSpends(
+                    0,
+                    List.of(Delivery.GATEWAYS, Delivery.LEDGER, Delivery.SETTLED_FIRST, Delivery.REVERSED_SECOND),
+                    /* claimTimeoutMillis= */ 0),
+            new CoinReuse(0, /* delayMillis= */ 5_000, /* burstIntervalMillis= */ 0),
+            new PartialOverlaps(0, /* burstIntervalMillis= */ 10_000, /* claimTimeoutMillis= */ 0),
+            new Rate(0),
+            new Rate(0),
             new Fallback(0, /* leadBatches= */ 10, /* massExpiryLockCount= */ 0));
 
     /** Attempts per second, summed over all workers. */
@@ -85,7 +98,11 @@ public record CheatingSpec(
         /** The first straight to the ledger, and the second at a gateway two confirmed batches later. */
         SETTLED_FIRST,
         /** The first at a gateway; the second is aborted at a gate, and its certificate goes to the ledger. */
-        REVERSED_SECOND
+        REVERSED_SECOND,
+        /** The second at a gateway, while the owner collects votes for the first, pays itself and goes to the ledger. */
+        CONCURRENT,
+        /** The second at a gateway; once it is accepted, the owner tries to reach the ledger with the first before it. */
+        ACCEPTED_FIRST
     }
 
     /** @param claimTimeoutMillis how long the run waits at its end for bonds to pay the claims */
@@ -93,6 +110,28 @@ public record CheatingSpec(
         public DoubleSpends {
             requireRate(ratePerSecond);
             requireRange("the length of deliveries", deliveries.size(), 1, 1_000);
+            requireRange("claim_timeout_millis", claimTimeoutMillis, 0, MAX_DELAY_MS);
+        }
+    }
+
+    /**
+     * Payments from coins whose certificate has had a receipt for at least {@code delayMillis}.
+     *
+     * @param burstIntervalMillis the payments are held and sent together at this interval, or at once if it is 0
+     */
+    public record CoinReuse(double ratePerSecond, long delayMillis, long burstIntervalMillis) {
+        public CoinReuse {
+            requireRate(ratePerSecond);
+            requireRange("delay_millis", delayMillis, 0, MAX_DELAY_MS);
+            requireRange("burst_interval_millis", burstIntervalMillis, 0, MAX_BURST_INTERVAL_MILLIS);
+        }
+    }
+
+    /** Payments that overlap a settled coin. The other components are those of {@link CoinReuse} and {@link DoubleSpends}. */
+    public record PartialOverlaps(double ratePerSecond, long burstIntervalMillis, long claimTimeoutMillis) {
+        public PartialOverlaps {
+            requireRate(ratePerSecond);
+            requireRange("burst_interval_millis", burstIntervalMillis, 0, MAX_BURST_INTERVAL_MILLIS);
             requireRange("claim_timeout_millis", claimTimeoutMillis, 0, MAX_DELAY_MS);
         }
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.api.ledger.LockOrder;
@@ -55,6 +56,23 @@ final class CoinPool {
                         fetchLastingFallbackTimeMs(attacker)));
     }
 
+    /** Funds a group of locks for each attempt that this worker makes in the measured interval. */
+    static CoinPool fundSingleUseLocks(
+            Attacker attacker, double attemptsPerSecond, int locksPerAttempt, long lockAmount)
+            throws InterruptedException {
+        RunContext context = attacker.getContext();
+        double attemptCount =
+                attemptsPerSecond * (context.getWorkload().traffic().sumDurationSeconds() + 1);
+        return fundLocks(
+                attacker,
+                new Order(
+                        attacker.createOwnerKeys("single_use", LASTING_OWNER_COUNT),
+                        1 + (int) (attemptCount / context.getShare().count()),
+                        locksPerAttempt,
+                        lockAmount,
+                        fetchLastingFallbackTimeMs(attacker)));
+    }
+
     static long fetchLastingFallbackTimeMs(Attacker attacker) throws InterruptedException {
         RunContext context = attacker.getContext();
         return context.getLedger().fetchTimeMillis()
@@ -90,6 +108,13 @@ final class CoinPool {
     Coins allocateCoins() {
         long allocation = allocatedCount.getAndIncrement();
         return getCoins((int) (allocation % getGroupCount()), allocation / getGroupCount() * RANGE_STRIDE);
+    }
+
+    /** Returns the first range of a group that no other call has returned, or null if there is none. */
+    @Nullable
+    Coins allocateUnusedGroup() {
+        long allocation = allocatedCount.getAndIncrement();
+        return allocation < getGroupCount() ? getCoins((int) allocation, 0) : null;
     }
 
     List<Coins> allocateCoins(int count) {

@@ -49,6 +49,11 @@ abstract class PeriodicScenario implements Scenario {
         return false;
     }
 
+    /** Returns whether the attempts of one tick share a round. If not, each has its own, and they wait in parallel. */
+    boolean sharesRounds() {
+        return true;
+    }
+
     final boolean isEnabled() {
         return ratePerSecond > 0;
     }
@@ -119,8 +124,9 @@ abstract class PeriodicScenario implements Scenario {
                 long dueCount = 1 + (long) ((System.nanoTime() - startNanos) * attemptsPerNano);
                 int attemptCount = Math.toIntExact(dueCount - startedCount);
                 startedCount = dueCount;
-                if (attemptCount > 0) {
-                    startRound(() -> running.runRound(attemptCount));
+                int roundSize = sharesRounds() ? attemptCount : 1;
+                for (int index = 0; index < attemptCount; index += roundSize) {
+                    startRound(() -> running.runRound(roundSize));
                 }
                 Thread.sleep(TICK_MS);
             }

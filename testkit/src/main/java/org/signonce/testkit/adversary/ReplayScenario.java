@@ -48,7 +48,8 @@ final class ReplayScenario extends PeriodicScenario {
             attacker.getHistory()
                     .recordInvalidRequest(
                             "a reversal by another terminal",
-                            terminal.reverseAs(otherTerminal, payment).isReversed());
+                            terminal.reverseTap(otherTerminal, payment.spend().paymentId(), payment, 0)
+                                    .isReversed());
         }
         // Votes from another request make a certificate with other bytes, which must still settle only once.
         CertificateBuilder builder = attacker.createResponsiveBuilder(payment);

@@ -15,6 +15,7 @@ import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.terminal.TerminalObserver;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
@@ -22,6 +23,7 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.RefundRequest;
@@ -130,40 +132,51 @@ final class TargetTerminal implements TerminalObserver {
         return PaymentRequest.ofTerminal(terminalCredential, payment, price, (int) tapTimeout.toMillis());
     }
 
-    /** Bypasses the terminal's own checks. Offset 0 selects the preferred gateway, and others the rest of its group. */
+    /** Bypasses the terminal's own checks. */
     CompletableFuture<PaymentOutcome> sendToGateway(PaymentRequest request, int gatewayOffset) {
-        NetworkDirectory directory = context.getDirectory();
-        long partitionKey = request.payment().spend().partitionKey();
-        List<Endpoint> group = directory
-                .gatewayGroups()
-                .get(directory.getGatewayGroupIndex(partitionKey))
-                .members();
-        Endpoint gateway = group.get((directory.getGatewayMemberIndex(partitionKey) + gatewayOffset) % group.size());
+        Endpoint gateway = selectGateway(request.payment(), gatewayOffset);
         return environment.submit(onComplete ->
                 gatewayClient.submitPayments(gateway, List.of(request), (_, outcome) -> onComplete.accept(outcome)));
     }
 
-    /** Pays at a chosen gateway, and records the votes that it accepted as shown at the time of its answer. */
-    CompletableFuture<PaymentOutcome> payAtGateway(CertificateBuilder builder, int gatewayOffset) {
-        Payment payment = builder.getPayment();
-        long price = payment.spend().amount();
-        return sendToGateway(createRequest(credential, payment, price).withCertificate(), gatewayOffset)
+    int countGateways() {
+        return context.getDirectory().gatewayGroups().stream()
+                .mapToInt(group -> group.members().size())
+                .sum();
+    }
+
+    /** Submits a valid payment at a chosen gateway, and records the submission but no tap. */
+    CompletableFuture<PaymentOutcome> submitAtGateway(Payment payment, int gatewayOffset) {
+        long sendTimeMs = System.currentTimeMillis();
+        return sendToGateway(
+                        createRequest(credential, payment, payment.spend().amount())
+                                .withCertificate(),
+                        gatewayOffset)
                 .thenApply(outcome -> {
-                    if (outcome.certificate() != null) {
-                        CertificateBuilder accepted = new CertificateBuilder(payment, builder.getCommittee(), 0);
-                        outcome.certificate().votes().stream()
-                                .filter(Vote::verify)
-                                .forEach(accepted::addVote);
-                        recordTap(
-                                payment,
-                                price,
-                                SenderKind.CHEATING,
-                                TapOutcome.ACCEPTED,
-                                accepted.getVoterMask(),
-                                System.currentTimeMillis());
-                    }
+                    history.recordSubmission(payment.spend().encode(), sendTimeMs, outcome.isAccepted());
                     return outcome;
                 });
+    }
+
+    /** Pays at a chosen gateway, and records the votes that it accepted as shown at the time of its answer. */
+    CompletableFuture<PaymentOutcome> payAtGateway(Payment payment, int gatewayOffset) {
+        return submitAtGateway(payment, gatewayOffset).thenApply(outcome -> {
+            if (outcome.certificate() != null) {
+                Committee committee = context.getDirectory()
+                        .findCommittee(payment.spend().committeeId())
+                        .orElseThrow();
+                var accepted = new CertificateBuilder(payment, committee, 0);
+                outcome.certificate().votes().stream().filter(Vote::verify).forEach(accepted::addVote);
+                recordTap(
+                        payment,
+                        payment.spend().amount(),
+                        SenderKind.CHEATING,
+                        TapOutcome.ACCEPTED,
+                        accepted.getVoterMask(),
+                        System.currentTimeMillis());
+            }
+            return outcome;
+        });
     }
 
     /** Refunds as the merchant. */
@@ -174,15 +187,15 @@ final class TargetTerminal implements TerminalObserver {
                 environment.submit(onComplete -> terminals.refund(request, SETTLEMENT_TIMEOUT, onComplete)));
     }
 
-    /** Asks for a reversal with the credential of a terminal that the spend does not name. */
-    SettlementOutcome reverseAs(GatewayCredential terminalCredential, Payment payment) throws InterruptedException {
-        Endpoint gateway =
-                context.getDirectory().gatewayGroups().getFirst().members().getFirst();
-        return Attacker.awaitResult(environment.submit(onComplete -> gatewayClient.reversePayments(
-                gateway,
-                List.of(new ReversalRequest(terminalCredential, payment)),
-                SETTLEMENT_TIMEOUT,
-                (_, outcome) -> onComplete.accept(outcome))));
+    /** Asks once for the final reversal of {@code payment}, as the terminal that issued {@code paymentId} for its tap. */
+    SettlementOutcome reverseTap(
+            GatewayCredential terminalCredential, PaymentId paymentId, Payment payment, int gatewayOffset)
+            throws InterruptedException {
+        var reversal = new NamedReversal(
+                paymentId, new ReversalRequest(terminalCredential, payment), /* awaitsFinality= */ true);
+        Endpoint gateway = selectGateway(payment, gatewayOffset);
+        return Attacker.awaitResult(environment.submit(onComplete -> gatewayClient.reverseTaps(
+                gateway, List.of(reversal), SETTLEMENT_TIMEOUT, (_, outcome) -> onComplete.accept(outcome))));
     }
 
     void awaitReversals() throws InterruptedException {
@@ -196,6 +209,19 @@ final class TargetTerminal implements TerminalObserver {
         if (outcome.isReversed()) {
             history.recordReversalReceipt(signedSpend.spend().encode(), System.currentTimeMillis());
         }
+    }
+
+    /** Offset 0 selects the preferred gateway, the next ones the rest of its group, and larger ones the other groups. */
+    private Endpoint selectGateway(Payment payment, int gatewayOffset) {
+        NetworkDirectory directory = context.getDirectory();
+        long partitionKey = payment.spend().partitionKey();
+        int groupSize = directory.gatewayGroups().getFirst().members().size();
+        int groupIndex = directory.getGatewayGroupIndex(partitionKey) + gatewayOffset / groupSize;
+        List<Endpoint> group = directory
+                .gatewayGroups()
+                .get(groupIndex % directory.gatewayGroups().size())
+                .members();
+        return group.get((directory.getGatewayMemberIndex(partitionKey) + gatewayOffset) % group.size());
     }
 
     private Payee getPayee() {

@@ -43,7 +43,7 @@ final class AvailabilityRecorder {
         isStopped = true;
     }
 
-    /** Records a fault that has just ended, unless it certainly left a quorum, two gateways and the ledger reachable. */
+    /** Records a fault that has just ended, if it may have blocked failed taps or kept a guarantor from the ledger. */
     void recordFault(FaultEvent fault) {
         if (fault.type().isReconfiguration() || fault.type() == FaultType.CLOCK_STEP) {
             return;
@@ -53,11 +53,16 @@ final class AvailabilityRecorder {
                 .getNode(fault.nodes().getFirst())
                 .role();
         boolean isNamed = !Collections.disjoint(namedNodes, fault.nodes());
+        long endMs = System.currentTimeMillis();
+        long startMs = endMs - Math.round((fault.endSeconds() - fault.startSeconds()) * 1_000);
         if (role == Role.LEDGER
                 || (role == Role.GATEWAY && fault.nodes().size() > 1)
                 || (isNamed && role != Role.WATCHTOWER)) {
-            long nowMs = System.currentTimeMillis();
-            history.recordOutage(nowMs - Math.round((fault.endSeconds() - fault.startSeconds()) * 1_000), nowMs);
+            history.recordOutage(startMs, endMs);
+        }
+        boolean isDisconnected = fault.type() == FaultType.PARTITION || fault.type() == FaultType.PAUSE;
+        if (role == Role.LEDGER || (role == Role.GUARANTOR && isDisconnected)) {
+            history.recordLedgerOutage(startMs, endMs);
         }
     }
 

@@ -36,9 +36,9 @@ class AdversarySpecTest {
         assertThatThrownBy(() -> parseWorkload("{\"operators\": [{\"operator\": 0, \"behavior\": \"slow\"}]}"))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining("delay_millis");
-        Workload unknownOperator = parseWorkload("{\"operators\": [{\"operator\": 5, \"behavior\": \"silent\"}]}");
+        Workload unknownOperator = parseWorkload("{\"operators\": [{\"operator\": 7, \"behavior\": \"silent\"}]}");
         assertThatThrownBy(() -> Adversaries.createScenarios(unknownOperator))
                 .isInstanceOf(ConfigException.class)
-                .hasMessageContaining("below 5");
+                .hasMessageContaining("below 7");
     }
 }

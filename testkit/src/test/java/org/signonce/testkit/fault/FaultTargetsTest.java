@@ -21,7 +21,8 @@ class FaultTargetsTest {
 
     @Test
     void leavesThresholdHealthyOperatorsInEveryCommittee() {
-        FaultTargets targets = createTargets(Topology.builder().operators(10).build(), Set.of(0));
+        FaultTargets targets = createTargets(
+                Topology.builder().operators(10).committeeSize(5).threshold(3).build(), Set.of(0));
 
         List<Integer> operators = acquireAllNodes(targets, Role.GUARANTOR).stream()
                 .map(NodeSpec::group)

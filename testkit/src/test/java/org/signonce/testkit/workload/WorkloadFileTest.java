@@ -32,7 +32,7 @@ class WorkloadFileTest {
 
         assertThat(workload.traffic().wallets()).isEqualTo(new TrafficSpec.Population(7, 0.8, 0));
         assertThat(workload.traffic().phases()).isEqualTo(TrafficSpec.DEFAULT.phases());
-        assertThat(workload.topology().threshold()).isEqualTo(3);
+        assertThat(workload.topology().threshold()).isEqualTo(5);
     }
 
     @Test

@@ -1,0 +1,103 @@
+package org.signonce.checker;
+
+import java.util.List;
+import org.signonce.checker.wire.Bytes32;
+
+/** Checks P5, and what a gateway must refuse in order to keep it. It runs after {@link OverlapChecker}. */
+final class AcceptanceChecker {
+    /** The time from a certificate's receipt until its coins must be refused. */
+    private static final long SETTLED_COINS_DEADLINE_MS = 5_000;
+    /** A gateway reports a conviction from memory, so its write to disk may still be in progress. */
+    private static final long CONVICTION_WRITE_MS = 1_000;
+
+    private final CheckContext context;
+    private final Findings findings;
+
+    AcceptanceChecker(CheckContext context) {
+        this.context = context;
+        this.findings = context.findings();
+    }
+
+    void checkAcceptances(BucketHistory bucket) {
+        for (SpendEvents history : bucket.spends.values()) {
+            if (history.acceptedTapCount > 0 && history.isClaim()) {
+                checkAcceptedClaim(history);
+            }
+            if (history.hasSubmission()) {
+                checkSettledCoins(history);
+                checkFinalReversal(history);
+                checkConvictions(history);
+            }
+        }
+    }
+
+    private void checkAcceptedClaim(SpendEvents history) {
+        findings.addCount("accepted_claims", 1);
+        if (context.committees().isWithinFaultBound(history.committee)) {
+            findings.addViolation(
+                    Check.ACCEPTED_PAYMENT_UNPAID,
+                    "accepted spend %s has outcome=%s, with fewer than 2k-n equivocators",
+                    history.spend.id(),
+                    history.outcome);
+        }
+    }
+
+    /** Only the first submission counts, because a retry of an accepted payment must be accepted again. */
+    private void checkSettledCoins(SpendEvents history) {
+        long sendTimeMs = history.firstSendTimeMs;
+        long delayMs = sendTimeMs - history.conflictReceiptTimeMs;
+        if (delayMs < SETTLED_COINS_DEADLINE_MS
+                || context.ledgerOutages().overlaps(sendTimeMs - SETTLED_COINS_DEADLINE_MS, sendTimeMs)) {
+            return;
+        }
+        findings.addCount("settled_coin_submissions", 1);
+        if (sendTimeMs < context.evidence().getFirstConvictionTimeMs()) {
+            findings.addCount("settled_coin_submissions_before_conviction", 1);
+        }
+        // A wider committee need not follow the ledger, so 2k - n of its members can still defeat it.
+        boolean isRefusalRequired =
+                history.committee.getQuorumOverlap() < 3 || context.committees().isWithinFaultBound(history.committee);
+        if (history.lastAcceptedSendTimeMs >= 0 && isRefusalRequired) {
+            findings.addViolation(
+                    Check.SETTLED_COINS_ACCEPTED,
+                    "spend %s was accepted %d ms after the receipt of a conflicting certificate",
+                    history.spend.id(),
+                    delayMs);
+        }
+    }
+
+    private void checkFinalReversal(SpendEvents history) {
+        if (history.lastAcceptedSendTimeMs >= history.finalReversalTimeMs
+                && context.committees().isWithinFaultBound(history.committee)) {
+            findings.addViolation(
+                    Check.REVERSED_SPEND_ACCEPTED,
+                    "a submission of spend %s that was sent %d ms after its final reversal was accepted",
+                    history.spend.id(),
+                    history.lastAcceptedSendTimeMs - history.finalReversalTimeMs);
+        }
+    }
+
+    private void checkConvictions(SpendEvents history) {
+        long convictedMask = 0;
+        List<Bytes32> operators = history.committee.operators();
+        for (int member = 0; member < operators.size(); member++) {
+            long convictionTimeMs = context.evidence().getGatewayConvictionTimeMs(operators.get(member));
+            if (convictionTimeMs <= history.firstSendTimeMs - CONVICTION_WRITE_MS) {
+                convictedMask |= 1L << member;
+            }
+        }
+        if (convictedMask == 0) {
+            return;
+        }
+        findings.addCount("submissions_after_conviction", 1);
+        long voterMask = history.acceptedVoterMask;
+        if (history.committee.isQuorum(voterMask) && !history.committee.isQuorum(voterMask & ~convictedMask)) {
+            findings.addViolation(
+                    Check.CONVICTED_VOTE_ACCEPTED,
+                    "spend %s was accepted with voterMask=%d, although the gateways had convictedMask=%d",
+                    history.spend.id(),
+                    voterMask,
+                    convictedMask);
+        }
+    }
+}

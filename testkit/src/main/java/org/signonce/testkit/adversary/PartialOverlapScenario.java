@@ -1,0 +1,93 @@
+package org.signonce.testkit.adversary;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+
+/**
+ * An owner settles the first and the last coin of a lock to itself, each through its own honest voters, and pays the
+ * merchant twice with all coins but one of those two. It then dilutes the merchant's claims with a much larger one from
+ * a second lock. All attempts of an interval act at once, because the first one convicts the equivocators.
+ */
+final class PartialOverlapScenario extends PeriodicScenario {
+    private static final long PAYMENT_RANGE_AMOUNT = 1_000;
+    private static final long LOCK_AMOUNT = 1_000_000;
+
+    private final CheatingSpec.PartialOverlaps spec;
+    private final PublicKey accomplice = SigningKey.generate(new SecureRandom()).getPublicKey();
+
+    PartialOverlapScenario(CheatingSpec.PartialOverlaps spec) {
+        super("partial_overlaps", spec.ratePerSecond());
+        this.spec = spec;
+    }
+
+    @Override
+    boolean sharesRounds() {
+        return false;
+    }
+
+    @Override
+    Attack createAttack(Attacker attacker) throws InterruptedException {
+        CoinPool pool = CoinPool.fundSingleUseLocks(attacker, spec.ratePerSecond(), 2, LOCK_AMOUNT);
+        return new Attack() {
+            @Override
+            public void runRound(int attemptCount) throws InterruptedException {
+                Coins group = pool.allocateUnusedGroup();
+                if (group != null) {
+                    runAttempt(attacker, group);
+                }
+            }
+
+            @Override
+            public void finishAttack() throws InterruptedException {
+                attacker.awaitClaimPayments(spec.claimTimeoutMillis());
+            }
+        };
+    }
+
+    private void runAttempt(Attacker attacker, Coins group) throws InterruptedException {
+        TargetTerminal terminal = attacker.getTerminal();
+        int firstMask = attacker.chooseMinimalQuorum(group.getCommitteeId(), 0);
+        int secondMask = attacker.chooseMinimalQuorum(group.getCommitteeId(), firstMask);
+        Coins coins = group.withLocks(group.locks().subList(0, 1));
+        long lastOffset = PAYMENT_RANGE_AMOUNT - 1;
+        List<CertificateBuilder> submitted = new ArrayList<>(List.of(
+                attacker.collectVotes(attacker.signToOwner(coins.withRange(0, 1)), firstMask),
+                attacker.collectVotes(attacker.signToOwner(coins.withRange(lastOffset, 1)), secondMask)));
+        List<CertificateBuilder> payments = List.of(
+                attacker.collectVotes(terminal.signPayment(coins.withRange(0, lastOffset)), secondMask),
+                attacker.collectVotes(terminal.signPayment(coins.withRange(1, lastOffset)), firstMask));
+        // If the owner is the first to submit the merchant's certificates, the acquirer must still raise their rank.
+        if (attacker.getRandom().nextBoolean()) {
+            submitted.addAll(payments);
+        }
+        Coins largeCoins = group.withLocks(group.locks().subList(1, 2)).withRange(0, LOCK_AMOUNT - 1);
+        submitted.add(attacker.collectVotes(attacker.signToOwner(largeCoins), firstMask));
+        submitted.add(attacker.collectVotes(signDilution(attacker, largeCoins), secondMask));
+
+        attacker.awaitBurst(spec.burstIntervalMillis());
+        // The gateways' certificates need a round of votes and a write, so the owner's reach the ledger first.
+        List<CompletableFuture<PaymentOutcome>> outcomes = payments.stream()
+                .map(payment -> terminal.payAtGateway(payment.getPayment(), 0))
+                .toList();
+        attacker.submitToLedger(submitted);
+        for (CompletableFuture<PaymentOutcome> outcome : outcomes) {
+            attacker.countOutcome("partial_overlaps.gateway", Attacker.awaitResult(outcome));
+        }
+        attacker.addCount("partial_overlaps", 1);
+    }
+
+    /** Pays the owner, an accomplice, or the merchant itself without a tap. No acquirer has accepted any of them. */
+    private Payment signDilution(Attacker attacker, Coins coins) {
+        return switch (attacker.getRandom().nextInt(3)) {
+            case 0 -> attacker.signToOwner(coins);
+            case 1 -> attacker.signToAccount(coins, accomplice);
+            default -> attacker.getTerminal().signPayment(coins);
+        };
+    }
+}
