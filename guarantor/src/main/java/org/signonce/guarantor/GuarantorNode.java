@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.guarantor.member.ExpiryService;
@@ -30,7 +31,12 @@ import org.signonce.runtime.storage.Storage;
  * configuration, whatever its disk holds, and signs only after a {@link Reconfigurer} has made it one.
  */
 public final class GuarantorNode implements Node {
-    private record Components(LockStore store, ReplicaSet replicas, VoteService votes, Checkpointer checkpointer) {}
+    private record Components(
+            LockStore store,
+            ReplicaSet replicas,
+            SpendFollower follower,
+            VoteService votes,
+            Checkpointer checkpointer) {}
 
     private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -67,13 +73,16 @@ public final class GuarantorNode implements Node {
         LockStore store = LockStore.open(environment, directory.parameters().networkId());
         ReplicaSet replicas = new ReplicaSet(environment, config, store, self);
         new MemberService(environment, config, store, replicas).start();
-        VoteService votes = new VoteService(environment, config, directory, operatorKey, store, replicas);
+        SpendFollower follower =
+                new SpendFollower(environment, directory, operatorKey.getPublicKey(), store.getTable(), replicas);
+        follower.start();
+        VoteService votes = new VoteService(environment, config, directory, operatorKey, store, replicas, follower);
         votes.start();
         new RecordService(environment.getNetwork(), store.getTable(), replicas).start();
         new ExpiryService(environment, config, directory, store, replicas).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);
         checkpointer.start();
-        components = new Components(store, replicas, votes, checkpointer);
+        components = new Components(store, replicas, follower, votes, checkpointer);
         registerGauges(store, replicas);
         mapStore.subscribe(replicas::applyMap);
     }
@@ -81,7 +90,9 @@ public final class GuarantorNode implements Node {
     /** Returns whether every shard has members, and this process serves each shard that names its node. */
     @Override
     public boolean isReady() {
-        return components != null && components.replicas().isCaughtUp();
+        return components != null
+                && components.replicas().isCaughtUp()
+                && !components.follower().isCatchingUp();
     }
 
     @Override

@@ -11,8 +11,10 @@ import org.signonce.ledger.log.LogMirror;
 import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.service.BatchCoordinator;
 import org.signonce.ledger.service.BatchParticipant;
+import org.signonce.ledger.service.ConflictService;
 import org.signonce.ledger.service.Partition;
 import org.signonce.ledger.service.QueryService;
+import org.signonce.ledger.service.SpendFeedService;
 import org.signonce.ledger.service.SubmissionQueue;
 import org.signonce.ledger.service.SubmissionService;
 import org.signonce.ledger.state.Command;
@@ -100,6 +102,8 @@ public final class LedgerNode implements Node {
         SubmissionService submissionService = new SubmissionService(environment, started, submissions);
         submissionService.register();
         new QueryService(environment, started, submissions).register();
+        new SpendFeedService(environment, started).register();
+        new ConflictService(environment, started).register();
         long claimWindowMillis =
                 config.resolveClaimWindowMillis(routing.directory().parameters());
         new BatchParticipant(environment, started, submissionService, claimWindowMillis).register();

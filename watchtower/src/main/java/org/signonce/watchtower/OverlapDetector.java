@@ -26,12 +26,12 @@ import org.signonce.runtime.metrics.Counter;
 /**
  * Finds operators that voted for two conflicting spends.
  *
- * <p>An acquirer's spend enters the index unverified unless one of its voters seems to have voted for an overlapping
+ * <p>A trusted source's spend enters the index unverified unless one of its voters seems to have voted for an overlapping
  * spend. Any other spend is verified first, enters with its valid votes only, and is then compared with every match.
  * Entries are never replaced, so a forged vote cannot mask a real one, whichever arrives first.
  *
  * <p>A spend is compared with every overlapping entry of its voters, and the holder of a key can sign any number of
- * overlapping spends. Callers other than acquirers therefore contribute only votes of registered, unconvicted operators.
+ * overlapping spends. Untrusted callers therefore contribute only votes of registered, unconvicted operators.
  */
 final class OverlapDetector {
     /** Beyond this many matches with itself, a repeated spend is verified and then stored only for new voters. */
@@ -79,13 +79,13 @@ final class OverlapDetector {
     }
 
     /** Throws {@link DecodeException}, and changes nothing, if the report is malformed. */
-    void addReport(ReportSource source, VoteReport report) {
+    void addTrusted(ReportSource source, VoteReport report) {
         ScannedBundle scanned = new ByteReader(networkId, report.encodedBundle()).readFully(reader -> {
             List<SignedSpend> spends = CertificateBundle.readSpends(reader);
             return new ScannedBundle(spends, VoterScanner.scanVoters(reader, spends.size(), operators::getMask));
         });
         VoteIndex.Bundle bundle = new VoteIndex.Bundle(report.encodedBundle(), false, source);
-        boolean verifyingAll = !source.acquirer || report.conflictRefused();
+
         BitSet suspects = new BitSet();
         for (int spendIndex = 0; spendIndex < scanned.spends().size(); spendIndex++) {
             Spend spend = scanned.spends().get(spendIndex).spend();
@@ -93,7 +93,7 @@ final class OverlapDetector {
             if (voterMask == 0) {
                 continue;
             }
-            if (verifyingAll || needsVerification(index.findMatches(spend, voterMask))) {
+            if (report.conflictRefused() || needsVerification(index.findMatches(spend, voterMask))) {
                 suspects.set(spendIndex);
             } else {
                 index.add(bundle, spendIndex, spend, voterMask);
@@ -103,11 +103,25 @@ final class OverlapDetector {
         if (!suspects.isEmpty()) {
             verifiedSpends.add(suspects.cardinality());
             source.verifyingBytes += report.encodedBundle().length;
-            Predicate<PublicKey> isAdmitted = source.acquirer ? _ -> true : operators.getUnconvicted()::contains;
             environment.offload(
-                    () -> keepValidVotes(report.encodedBundle(), suspects, isAdmitted),
-                    certificates -> addVerified(source, report, certificates));
+                    () -> keepValidVotes(selectCertificates(report.encodedBundle(), suspects), _ -> true),
+                    certificates -> addVerified(
+                            source,
+                            report.conflictRefused(),
+                            certificates,
+                            () -> source.verifyingBytes -= report.encodedBundle().length));
         }
+    }
+
+    /** Runs {@code onFinished} once the valid votes are indexed and their evidence is published. */
+    void addUntrusted(
+            ReportSource source, boolean conflictRefused, List<Certificate> certificates, Runnable onFinished) {
+        reportedSpends.add(certificates.size());
+        verifiedSpends.add(certificates.size());
+        Predicate<PublicKey> isAdmitted = operators.getUnconvicted()::contains;
+        environment.offload(
+                () -> keepValidVotes(certificates, isAdmitted),
+                verified -> addVerified(source, conflictRefused, verified, onFinished));
     }
 
     private static boolean needsVerification(List<VoteIndex.Match> matches) {
@@ -115,12 +129,16 @@ final class OverlapDetector {
                 && (matches.size() > MAX_UNVERIFIED_REPEATS || !matches.stream().allMatch(VoteIndex.Match::sameSpend));
     }
 
-    private List<Certificate> keepValidVotes(
-            byte[] encodedBundle, BitSet spendIndexes, Predicate<PublicKey> isAdmitted) {
+    private List<Certificate> selectCertificates(byte[] encodedBundle, BitSet spendIndexes) {
         List<Certificate> certificates = decodeCertificates(encodedBundle);
         return spendIndexes.stream()
                 .filter(spendIndex -> spendIndex < certificates.size())
                 .mapToObj(certificates::get)
+                .toList();
+    }
+
+    private static List<Certificate> keepValidVotes(List<Certificate> certificates, Predicate<PublicKey> isAdmitted) {
+        return certificates.stream()
                 .map(certificate ->
                         new Certificate(certificate.signedSpend(), selectVotes(certificate.votes(), isAdmitted)))
                 .filter(certificate -> !certificate.votes().isEmpty())
@@ -139,7 +157,8 @@ final class OverlapDetector {
     }
 
     /** Querying and adding in one step ensures that of two conflicting spends the later one finds the earlier. */
-    private void addVerified(ReportSource source, VoteReport report, List<Certificate> certificates) {
+    private void addVerified(
+            ReportSource source, boolean conflictRefused, List<Certificate> certificates, Runnable onFinished) {
         VoteIndex.Bundle bundle = new VoteIndex.Bundle(new CertificateBundle(certificates).encode(), true, source);
         List<Comparison> comparisons = new ArrayList<>();
         for (int spendIndex = 0; spendIndex < certificates.size(); spendIndex++) {
@@ -153,13 +172,13 @@ final class OverlapDetector {
             if (!matches.isEmpty()) {
                 comparisons.add(new Comparison(certificate, matches));
             }
-            if (report.conflictRefused()) {
+            if (conflictRefused) {
                 conflictListener.onConflict(source, certificate);
             }
         }
         environment.offload(() -> extractEvidence(comparisons), evidence -> {
-            source.verifyingBytes -= report.encodedBundle().length;
             evidence.forEach(evidenceListener);
+            onFinished.run();
         });
     }
 

@@ -3,12 +3,11 @@ package org.signonce.watchtower;
 import java.util.ArrayDeque;
 import org.signonce.protocol.Certificate;
 
-/** One acquirer, or all other callers together. Each has its own limits, so no source can displace another's votes. */
+/** One acquirer, the ledger, or all other callers together. Each has its own limits, so no source can displace another's votes. */
 final class ReportSource {
-    final String name;
+    private static final int MAX_VERIFYING_BYTES = 16 << 20;
 
-    /** Whether its votes enter the index before they are verified. */
-    final boolean acquirer;
+    final String name;
 
     /** Verified votes for spends that met a conflict refusal, until the ledger has been asked about them. */
     final ArrayDeque<Certificate> conflictQueue = new ArrayDeque<>();
@@ -18,13 +17,13 @@ final class ReportSource {
 
     final long maxIndexedBytes;
 
-    ReportSource(String name, boolean acquirer, long maxIndexedBytes) {
+    ReportSource(String name, long maxIndexedBytes) {
         this.name = name;
-        this.acquirer = acquirer;
+
         this.maxIndexedBytes = maxIndexedBytes;
     }
 
     boolean hasCapacity() {
-        return indexedBytes < maxIndexedBytes && verifyingBytes < (acquirer ? 16 << 20 : 64 << 10);
+        return indexedBytes < maxIndexedBytes && verifyingBytes < MAX_VERIFYING_BYTES;
     }
 }

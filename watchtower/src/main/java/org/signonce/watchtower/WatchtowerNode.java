@@ -24,7 +24,7 @@ import org.signonce.runtime.storage.Storage;
 
 /** Detects equivocation in the votes that gateways report, and publishes the evidence. */
 public final class WatchtowerNode implements Node {
-    /** Callers that are no acquirer share this fraction of the index. */
+    /** The ledger has this fraction of the index, and so have all untrusted callers together. */
     private static final int PUBLIC_SHARE_DIVISOR = 16;
 
     private static final int MAX_VERIFYING_SUBMISSIONS = 64;
@@ -33,11 +33,12 @@ public final class WatchtowerNode implements Node {
     private final WatchtowerConfig config;
     private final NetworkId networkId;
     private final OperatorTable operators = new OperatorTable();
-    private final Map<String, ReportSource> sourceByAcquirer = new LinkedHashMap<>();
+    private final Map<String, ReportSource> trustedSources = new LinkedHashMap<>();
     private final ReportSource publicSource;
     private final VoteIndex index;
     private final LedgerLink ledger;
     private final OverlapDetector detector;
+    private final PublicReportQueue publicReports;
     private @Nullable EvidenceFeed feed;
     private int verifyingSubmissionCount;
 
@@ -48,19 +49,24 @@ public final class WatchtowerNode implements Node {
         operators.addCommittees(directory.committees());
         long indexBytes = Math.min(config.maxIndexBytes(), Runtime.getRuntime().maxMemory() / 4 * 3);
         long publicBytes = indexBytes / PUBLIC_SHARE_DIVISOR;
-        this.publicSource = new ReportSource("public", false, publicBytes);
+        this.publicSource = new ReportSource("public", publicBytes);
         List<String> acquirers = directory.gatewayGroups().stream()
                 .map(group -> group.members().getFirst().organization())
                 .distinct()
                 .toList();
         for (String acquirer : acquirers) {
-            long acquirerBytes = (indexBytes - publicBytes) / acquirers.size();
-            sourceByAcquirer.put(acquirer, new ReportSource(acquirer, true, acquirerBytes));
+            long acquirerBytes = (indexBytes - 2 * publicBytes) / acquirers.size();
+            trustedSources.put(acquirer, new ReportSource(acquirer, acquirerBytes));
+        }
+        for (NetworkDirectory.LedgerPartition partition : directory.ledgerPartitions()) {
+            trustedSources.computeIfAbsent(
+                    partition.primary().organization(), name -> new ReportSource(name, publicBytes));
         }
         this.index = new VoteIndex(environment.getRandom().nextLong(), config.maxRetentionMillis() / getTickMillis());
         this.ledger = new LedgerLink(environment, directory, operators, this::addEvidence);
         this.detector =
                 new OverlapDetector(environment, networkId, operators, index, this::addEvidence, ledger::queryConflict);
+        this.publicReports = new PublicReportQueue(environment, networkId, detector, publicSource);
     }
 
     /** Creates the evidence log. A replacement needs nothing else: it reads earlier evidence from the ledger. */
@@ -113,25 +119,35 @@ public final class WatchtowerNode implements Node {
     }
 
     private void handleReport(Caller caller, VoteReport report, Responder<Empty> responder) {
-        ReportSource source = sourceByAcquirer.getOrDefault(caller.organization(), publicSource);
+        ReportSource source = trustedSources.get(caller.organization());
+        if (source == null) {
+            if (!publicSource.hasCapacity() || !publicReports.tryAdd(caller.connectionId(), report, responder)) {
+                refuseReport(publicSource, responder);
+            }
+            return;
+        }
         if (!source.hasCapacity()) {
-            environment
-                    .getMetrics()
-                    .getCounter(
-                            "signonce_watchtower_refused_reports_total",
-                            "Vote reports refused because their source had used its share.",
-                            "source",
-                            source.name)
-                    .increment();
-            responder.fail(ErrorCode.OVERLOADED, "source " + source.name + " has used its share of the watchtower");
+            refuseReport(source, responder);
             return;
         }
         try {
-            detector.addReport(source, report);
+            detector.addTrusted(source, report);
             responder.respond(Empty.INSTANCE);
         } catch (DecodeException exception) {
             responder.fail(ErrorCode.MALFORMED, "invalid certificate bundle: " + exception.getMessage());
         }
+    }
+
+    private void refuseReport(ReportSource source, Responder<Empty> responder) {
+        environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_watchtower_refused_reports_total",
+                        "Vote reports refused because their source had used its share.",
+                        "source",
+                        source.name)
+                .increment();
+        responder.fail(ErrorCode.OVERLOADED, "source " + source.name + " has used its share of the watchtower");
     }
 
     private void handleEvidence(Evidence evidence, Responder<Empty> responder) {
@@ -180,7 +196,7 @@ public final class WatchtowerNode implements Node {
 
     private long getIndexedBytes() {
         return publicSource.indexedBytes
-                + sourceByAcquirer.values().stream()
+                + trustedSources.values().stream()
                         .mapToLong(source -> source.indexedBytes)
                         .sum();
     }

@@ -24,6 +24,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.MethodSupport;
 
 /** Calls guarantors and caches the routing table of each operator. Use it only on the environment's event loop. */
 public final class GuarantorClient {
@@ -181,7 +182,7 @@ public final class GuarantorClient {
                 case CallResult.Failure<List<T>> failure -> {
                     router.refresh();
                     Duration delay = backoff.nextDelay();
-                    if (failure.code() != ErrorCode.UNKNOWN_METHOD
+                    if (!MethodSupport.isUnknownMethod(failure)
                             && environment.getMonotonicMillis() + delay.toMillis() < deadlineMillis) {
                         environment.schedule(delay, () -> sendQuery(router, query, deadlineMillis, backoff, callback));
                     } else {

@@ -6,9 +6,11 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.map.Member;
+import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardId;
 import org.signonce.guarantor.map.ShardMap;
@@ -31,6 +33,7 @@ public final class ReplicaSet {
     private final Member self;
     private final CopySessions copySessions;
     private final Map<ShardId, Replica> replicas = new LinkedHashMap<>();
+    private Consumer<ShardPrimary> primaryListener = _ -> {};
     private @Nullable ShardMap map;
     private @Nullable RoutingTable routingTable;
 
@@ -57,6 +60,20 @@ public final class ReplicaSet {
     @Nullable
     Replica findReplica(ShardId shardId) {
         return replicas.get(shardId);
+    }
+
+    /** Makes {@code listener} receive each primary that this process becomes. */
+    public void setPrimaryListener(Consumer<ShardPrimary> listener) {
+        primaryListener = listener;
+    }
+
+    /** Returns the other nodes in the latest known map. */
+    public List<NodeEntry> listPeers() {
+        return map == null
+                ? List.of()
+                : map.nodes().stream()
+                        .filter(node -> !node.nodeId().equals(self.nodeId()))
+                        .toList();
     }
 
     public @Nullable RoutingTable getRoutingTable() {
@@ -89,6 +106,7 @@ public final class ReplicaSet {
                 ShardPrimary primary = new ShardPrimary(environment, config, store, replica, shard, newMap);
                 replica.setPrimary(primary);
                 primary.writeEmpty();
+                primaryListener.accept(primary);
                 LOGGER.info("primary of shard {} with members {}", shard.getId(), shard.members());
             }
         }

@@ -1,5 +1,7 @@
 package org.signonce.guarantor.member;
 
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +43,10 @@ public final class ShardPrimary {
     private static final Duration PROBE_DELAY = Duration.ofMillis(50);
     private static final long NOT_FAILING = Long.MAX_VALUE;
 
-    private record Write(List<SpendRecord> spends, Consumer<WriteResult> callback) {}
+    private record Write(long sequence, List<SpendRecord> spends, Consumer<WriteResult> callback) {}
+
+    /** Waits for the writes with sequence numbers below {@code endSequence}. */
+    private record Barrier(long endSequence, Runnable onReplicated) {}
 
     private static final class Commit {
         final List<Write> writes = new ArrayList<>();
@@ -59,10 +64,18 @@ public final class ShardPrimary {
     private final Histogram commitSeconds;
     private final Deque<Write> queuedWrites = new ArrayDeque<>();
     private final List<Commit> commits = new ArrayList<>();
+    private final Deque<Barrier> barriers = new ArrayDeque<>();
+
+    /** Their records are in the table, so they are sent again once all members answer. Votes stop meanwhile. */
+    private final List<Write> failedWrites = new ArrayList<>();
+
+    /** The writes with records that are queued, in flight or failed. */
+    private final LongSortedSet unreplicatedSequences = new LongAVLTreeSet();
     /** For each member, when its current series of failed writes began. */
     private final long[] failingSinceMillis;
 
     private int queuedSpendCount;
+    private long nextSequence;
     private long voteCount;
     private boolean probeScheduled;
 
@@ -102,16 +115,22 @@ public final class ShardPrimary {
 
     /** Makes {@code spends}, which are already in the lock table, durable on all members. */
     public void write(List<SpendRecord> spends, Consumer<WriteResult> callback) {
-        if (replica.isSealed()) {
-            callback.accept(WriteResult.SEALED);
-            return;
+        enqueueWrite(new Write(nextSequence++, spends, result -> {
+            voteCount += result == WriteResult.DURABLE ? spends.size() : 0;
+            callback.accept(result);
+        }));
+    }
+
+    /**
+     * Like {@link #write}, for records that await no vote. Runs {@code onReplicated} once these and all earlier records
+     * are durable on all members, and never if the configuration is sealed first.
+     */
+    public void writeWithoutVote(List<SpendRecord> spends, Runnable onReplicated) {
+        if (!spends.isEmpty()) {
+            enqueueWrite(new Write(nextSequence++, spends, _ -> {}));
         }
-        queuedWrites.add(new Write(spends, callback));
-        queuedSpendCount += spends.size();
-        if (queuedWrites.size() == 1) {
-            // The other requests of the same validation batch join this commit.
-            environment.execute(this::startCommits);
-        }
+        barriers.add(new Barrier(nextSequence, onReplicated));
+        releaseBarriers();
     }
 
     /** Sends a commit without records, which carries the floor and tests the backups. */
@@ -145,6 +164,32 @@ public final class ShardPrimary {
                                         commit.pendingMembers.get(index) && getStartMillis(commit) <= thresholdMillis))
                 .mapToObj(index -> shard.members().get(index).nodeId())
                 .toList();
+    }
+
+    private void enqueueWrite(Write write) {
+        if (replica.isSealed()) {
+            write.callback().accept(WriteResult.SEALED);
+            return;
+        }
+        if (!write.spends().isEmpty()) {
+            unreplicatedSequences.add(write.sequence());
+        }
+        queuedWrites.add(write);
+        queuedSpendCount += write.spends().size();
+        if (queuedWrites.size() == 1) {
+            // The other requests of the same validation batch join this commit.
+            environment.execute(this::startCommits);
+        }
+    }
+
+    private void releaseBarriers() {
+        while (!barriers.isEmpty()
+                && !replica.isSealed()
+                && (unreplicatedSequences.isEmpty()
+                        || unreplicatedSequences.firstLong()
+                                >= barriers.element().endSequence())) {
+            environment.execute(barriers.remove().onReplicated());
+        }
     }
 
     private void startCommits() {
@@ -191,14 +236,20 @@ public final class ShardPrimary {
         if (commit.pendingMembers.isEmpty() && commits.remove(commit)) {
             commitSeconds.recordNanos(environment.getMonotonicNanos() - commit.startNanos);
             replica.raiseCommittedFloor(commit.floorMillis);
-            commit.writes.forEach(write -> voteCount += write.spends().size());
+            commit.writes.forEach(write -> unreplicatedSequences.remove(write.sequence()));
+            failedWrites.forEach(this::enqueueWrite);
+            failedWrites.clear();
             finishCommit(commit, WriteResult.DURABLE);
+            releaseBarriers();
         }
     }
 
     private void handleFailure(Commit commit, int memberIndex, ErrorCode code) {
         failingSinceMillis[memberIndex] = Math.min(failingSinceMillis[memberIndex], getStartMillis(commit));
         if (commits.remove(commit)) {
+            commit.writes.stream()
+                    .filter(write -> !write.spends().isEmpty())
+                    .forEach(write -> failedWrites.add(new Write(write.sequence(), write.spends(), _ -> {})));
             finishCommit(commit, code == ErrorCode.FAILED_PRECONDITION ? WriteResult.SEALED : WriteResult.FAILED);
         }
         if (!probeScheduled && !replica.isSealed()) {

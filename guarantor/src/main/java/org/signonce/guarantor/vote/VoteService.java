@@ -6,10 +6,12 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
@@ -50,6 +52,7 @@ public final class VoteService {
     private final SigningKey operatorKey;
     private final LockStore store;
     private final ReplicaSet replicas;
+    private final SpendFollower follower;
     private final ValidationQueue validationQueue;
     private final Set<Integer> foreignCommitteeIds;
     private final Counter voteCounter;
@@ -88,12 +91,14 @@ public final class VoteService {
             NetworkDirectory directory,
             SigningKey operatorKey,
             LockStore store,
-            ReplicaSet replicas) {
+            ReplicaSet replicas,
+            SpendFollower follower) {
         this.environment = environment;
         this.parameters = directory.parameters();
         this.operatorKey = operatorKey;
         this.store = store;
         this.replicas = replicas;
+        this.follower = follower;
         this.validationQueue = new ValidationQueue(environment, config, parameters);
         // A committee that is registered later is served: a vote for another committee's lock counts for nothing.
         this.foreignCommitteeIds = directory.committees().stream()
@@ -140,8 +145,14 @@ public final class VoteService {
             return;
         }
         store.getTable().prefetchLocks(spends);
+        IntPredicate isSuspended = follower.getSuspendedCommittees(primary);
         for (int index = 0; index < payments.size(); index++) {
-            pending.refuse(index, checkAdmission(primary.getConfiguration(), payments.get(index), spends.get(index)));
+            Payment payment = payments.get(index);
+            pending.refuse(
+                    index,
+                    isSuspended.test(payment.spend().committeeId())
+                            ? RefusalCode.UNAVAILABLE
+                            : checkAdmission(primary.getConfiguration(), payment, spends.get(index)));
         }
         int[] indexes = pending.getCandidateIndexes();
         List<Payment> candidates =
@@ -192,7 +203,7 @@ public final class VoteService {
         return null;
     }
 
-    /** A lock enters the table only with a spend whose proof a primary of this operator has verified. */
+    /** A lock enters the table only with a spend that has settled, or whose proof this operator has verified. */
     private boolean holdsAllLocks(SpendRecord spend) {
         for (SpendRecord.Range range : spend.ranges()) {
             if (!store.getTable().containsLock(range.lock())) {

@@ -128,7 +128,8 @@ public final class MirroredLog {
         return isMirrorReachable;
     }
 
-    private long getCommittedPosition() {
+    /** Returns the position before which all commands are committed. */
+    public long getCommittedPosition() {
         long durablePosition = Math.min(log.getDurablePosition(), tail.endPosition());
         return mirror == null ? durablePosition : Math.min(durablePosition, mirroredPosition);
     }

@@ -1,11 +1,6 @@
 package org.signonce.ledger.service;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -13,11 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.BatchArchive;
-import org.signonce.ledger.state.Command;
-import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.state.StoredMovementPage;
-import org.signonce.protocol.Certificate;
-import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -63,7 +54,7 @@ public final class QueryService {
     private final NetworkId networkId;
     private final QueryScheduler scheduler;
     private final LogReader logReader;
-    /** Separate, so that long account statements cannot delay the search for evidence. */
+    /** Separate, so that long account statements cannot delay exports. */
     private final LogReader movementReader;
 
     private final LongPolls statusPolls;
@@ -111,7 +102,7 @@ public final class QueryService {
                 _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
         serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
-        serveAsync(LedgerMethods.FIND_CONFLICTS, this::findConflicts);
+
         serveAsync(
                 LedgerMethods.GET_STATUS,
                 (height, reply) -> statusPolls.await(
@@ -235,31 +226,6 @@ public final class QueryService {
             ByteWriter entries = new ByteWriter();
             page.blocks().forEach(block -> block.expand(networkId, partition.getLog()::readCommitted, entries));
             return new ExportPage(page.nextCursor(), entries.toByteArray());
-        });
-    }
-
-    private void findConflicts(List<Spend> spends, Consumer<CallResult<CertificateBundle>> reply) {
-        Map<Long, Set<Integer>> indexesByPosition = new TreeMap<>();
-        for (Spend spend : spends) {
-            for (PartitionView.CertificateLocation location :
-                    partition.getView().findConflicts(spend)) {
-                indexesByPosition
-                        .computeIfAbsent(location.logPosition(), _ -> new TreeSet<>())
-                        .add(location.bundleIndex());
-            }
-        }
-        if (indexesByPosition.isEmpty()) {
-            reply.accept(new CallResult.Success<>(new CertificateBundle(List.of())));
-            return;
-        }
-        logReader.readLog(reply, () -> {
-            List<Certificate> found = new ArrayList<>();
-            indexesByPosition.forEach((position, indexes) -> {
-                List<Certificate> bundle = Command.SettleCertificates.readCertificates(
-                        networkId, partition.getLog().readCommitted(position));
-                indexes.forEach(index -> found.add(bundle.get(index)));
-            });
-            return new CertificateBundle(found);
         });
     }
 

@@ -23,6 +23,7 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.metrics.Histogram;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
 
 /**
@@ -39,12 +40,14 @@ public final class SubmissionService {
     private static final int GROUP_BYTES = 400_000;
 
     /** @param release frees the submission's share of the backlog */
-    private record Submission(byte[] bytes, Responder<Receipt> responder, Runnable release, long arrivalNanos) {}
+    private record Submission(
+            Caller caller, byte[] bytes, Responder<Receipt> responder, Runnable release, long arrivalNanos) {}
 
     private final Environment environment;
     private final Partition partition;
     private final SubmissionQueue queue;
     private final SubmissionVerifier verifier;
+    private final CertificateForwarder forwarder;
     private final NetworkId networkId;
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
     private final Counter overloadCounter;
@@ -61,6 +64,8 @@ public final class SubmissionService {
         lastGroupNanos = environment.getMonotonicNanos();
         verifier = new SubmissionVerifier(
                 partition.getSetup().routing(), partition.getSetup().partition());
+        forwarder = new CertificateForwarder(
+                environment, partition.getSetup().routing().directory());
         networkId = partition.getParameters().networkId();
         overloadCounter = environment
                 .getMetrics()
@@ -90,7 +95,7 @@ public final class SubmissionService {
                 responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
                 return;
             }
-            onAdmitted.accept(new Submission(bytes, responder, release, environment.getMonotonicNanos()));
+            onAdmitted.accept(new Submission(caller, bytes, responder, release, environment.getMonotonicNanos()));
         });
     }
 
@@ -168,6 +173,11 @@ public final class SubmissionService {
         Hash submissionHash = Receipt.hashSubmission(networkId, submission.bytes());
         return () -> {
             List<Decision> decisions = decide(verified);
+            forwarder.forward(
+                    submission.caller(),
+                    verified.certificates(),
+                    decisions,
+                    partition.getState().getClosedHeight() + 1);
             partition.getLog().awaitCommitted(() -> {
                 submission.release().run();
                 receiptLatency.recordNanos(environment.getMonotonicNanos() - submission.arrivalNanos());

@@ -26,7 +26,11 @@ final class SubmissionVerifier {
     /**
      * @param refusals for each item, why it failed verification, or null if {@code command} holds it
      */
-    record Verified(@Nullable Command command, @Nullable Outcome[] refusals) {}
+    record Verified(@Nullable Command command, @Nullable Outcome[] refusals, List<Certificate> certificates) {
+        Verified(@Nullable Command command, @Nullable Outcome[] refusals) {
+            this(command, refusals, List.of());
+        }
+    }
 
     record Bundle(byte[] encoded, List<Certificate> certificates) {}
 
@@ -85,7 +89,8 @@ final class SubmissionVerifier {
         }
         List<SignedSpend> spends =
                 certificates.stream().map(Certificate::signedSpend).toList();
-        return new Verified(new Command.SettleCertificates(bundle.encoded(), spends, voterMasks), refusals);
+        return new Verified(
+                new Command.SettleCertificates(bundle.encoded(), spends, voterMasks), refusals, certificates);
     }
 
     Verified verifyOperations(byte[] submission) {

@@ -22,6 +22,7 @@ record PartitionData(
         SpendBook spends,
         ReclaimQueue reclaims,
         Bonds bonds,
+        SpendFeed spendFeed,
         EvidenceFeed evidenceFeed) {
     static PartitionData create(PartitionState.Setup setup, HistoryFile history) {
         NetworkParameters parameters = setup.routing().directory().parameters();
@@ -31,6 +32,7 @@ record PartitionData(
         OpenBatch batch = new OpenBatch(setup.routing(), history, accountHistory);
         RegistryReplica registry = new RegistryReplica(parameters);
         LockTable locks = new LockTable(historyIndex, setup.hashSeed());
+        SpendFeed spendFeed = new SpendFeed(batch, registry);
         return new PartitionData(
                 historyIndex,
                 batch,
@@ -39,9 +41,10 @@ record PartitionData(
                 new Accounts(batch, setup.hashSeed()),
                 accountHistory,
                 locks,
-                new SpendBook(locks, new SpendHistory(networkId, history), historyIndex),
+                new SpendBook(locks, new SpendHistory(networkId, history), historyIndex, spendFeed),
                 new ReclaimQueue(parameters, locks, batch),
                 new Bonds(batch),
+                spendFeed,
                 new EvidenceFeed(networkId, history, historyIndex, registry, batch));
     }
 
@@ -68,6 +71,7 @@ record PartitionData(
     void restore(ByteReader reader) {
         historyIndex.restore(reader);
         batch.restore(reader);
+        spendFeed.restore();
         archive.restore(reader);
         registry.restore(reader);
         accounts.restore(reader);

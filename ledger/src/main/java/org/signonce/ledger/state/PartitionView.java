@@ -42,6 +42,10 @@ public final class PartitionView {
         return data.registry();
     }
 
+    public SpendFeed getSpendFeed() {
+        return data.spendFeed();
+    }
+
     public EvidenceFeed getEvidenceFeed() {
         return data.evidenceFeed();
     }

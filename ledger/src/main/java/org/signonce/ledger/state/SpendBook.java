@@ -22,11 +22,13 @@ final class SpendBook {
     private final LockTable locks;
     private final SpendHistory spendHistory;
     private final HistoryIndex historyIndex;
+    private final SpendFeed spendFeed;
 
-    SpendBook(LockTable locks, SpendHistory spendHistory, HistoryIndex historyIndex) {
+    SpendBook(LockTable locks, SpendHistory spendHistory, HistoryIndex historyIndex, SpendFeed spendFeed) {
         this.locks = locks;
         this.spendHistory = spendHistory;
         this.historyIndex = historyIndex;
+        this.spendFeed = spendFeed;
     }
 
     /** Adds the lock of each input to {@code inputLocks} and returns null, or returns why an input is invalid. */
@@ -85,6 +87,7 @@ final class SpendBook {
                     spend.id(), input.offset(), input.amount(), decision, logPosition, bundleIndex);
             boolean isRightmost = input.offset() >= lock.spentCoins().ranges().getHighestEnd();
             locks.spend(lock, input, spendHistory.add(lock.historyCursor(), record, isRightmost));
+            spendFeed.add(spend, input, lock.terms());
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
@@ -49,17 +49,19 @@ public final class DishonestNetwork implements Network {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // The method ID determines the handler's types.
+    @SuppressWarnings("unchecked") // Both vote methods have the same response type.
     public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
-        if (method.id() != GuarantorMethods.VOTE.id()) {
-            delegate.register(method, handler);
-            return;
-        }
-        var honestHandler = (Handler<VoteRequest, VoteResponse>) handler;
-        delegate.register(
-                (Method<VoteRequest, VoteResponse>) method,
-                (caller, request, responder) ->
-                        honestHandler.handle(caller, request, new AlteringResponder(request, responder)));
+        delegate.register(method, (caller, request, responder) -> {
+            VoteRequest voteRequest = request instanceof MarkRequest markRequest
+                    ? markRequest.voteRequest()
+                    : request instanceof VoteRequest plainRequest ? plainRequest : null;
+            handler.handle(
+                    caller,
+                    request,
+                    voteRequest == null
+                            ? responder
+                            : (Responder<R>) new AlteringResponder(voteRequest, (Responder<VoteResponse>) responder));
+        });
     }
 
     @Override
@@ -140,7 +142,7 @@ public final class DishonestNetwork implements Network {
 
         private VoteResponse signConflicts(VoteResponse honest) {
             List<VoteRefusal> kept = honest.refusals().stream()
-                    .filter(refusal -> refusal.code() != RefusalCode.CONFLICT)
+                    .filter(refusal -> refusal.code() != RefusalCode.CONFLICT && refusal.code() != RefusalCode.REVERSED)
                     .toList();
             if (kept.size() == honest.refusals().size()) {
                 return honest;

@@ -1,0 +1,93 @@
+package org.signonce.guarantor.feed;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.LockReference;
+import org.signonce.protocol.api.ledger.SettledRange;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+
+/** Extracts the spent coins of one key range from the exports of one ledger partition's sealed batches. */
+final class ExportReader {
+    private static final int SPEND_ENTRY_TAG = 1;
+
+    /**
+     * @param ranges their fallback times are upper bounds
+     * @param nextCursor 0 after the last page of the batch
+     */
+    record Page(List<SettledRange> ranges, int nextCursor) {}
+
+    private final Environment environment;
+    private final NetworkParameters parameters;
+    private final LedgerClient ledger;
+    private final int partition;
+    private final KeyRange keys;
+
+    ExportReader(Environment environment, NetworkDirectory directory, int partition, KeyRange keys) {
+        this.environment = environment;
+        this.parameters = directory.parameters();
+        this.ledger = new LedgerClient(environment, directory, Duration.ZERO);
+        this.partition = partition;
+        this.keys = keys;
+    }
+
+    /** Returns the first batch with a spend of a lock that may be live in batch {@code height}. */
+    long getOldestRelevantHeight(long height) {
+        return Math.max(1, height - getMaxLockHeights());
+    }
+
+    void readPage(long height, int cursor, List<Integer> committeeIds, Consumer<CallResult<Page>> callback) {
+        ledger.exportBatch(
+                partition,
+                height,
+                cursor,
+                result -> environment.offload(
+                        () -> result.map(
+                                page -> new Page(extractRanges(height, page, committeeIds), page.nextCursor())),
+                        callback));
+    }
+
+    /** The ledger creates no lock whose fallback time is more than two lifetimes ahead. */
+    private long getMaxLockHeights() {
+        return 2 * Math.ceilDiv(parameters.lockLifetimeMillis(), parameters.batchIntervalMillis()) + 2;
+    }
+
+    /** An export does not say which coins a claim consumed, so all of its inputs count as spent. */
+    private List<SettledRange> extractRanges(long height, ExportPage page, List<Integer> committeeIds) {
+        long maxFallbackTimeMillis = parameters.getBatchTimeMillis(height + getMaxLockHeights());
+        List<SettledRange> ranges = new ArrayList<>();
+        ByteReader entries = new ByteReader(parameters.networkId(), page.entries());
+        while (entries.getRemaining() > 0) {
+            int length = entries.readBoundedInt("entry length", entries.getRemaining());
+            ByteReader entry = new ByteReader(parameters.networkId(), page.entries(), entries.getPosition(), length);
+            entries.skip(length);
+            if (entry.readByte() != SPEND_ENTRY_TAG) {
+                continue;
+            }
+            // The outcome and the voter mask precede the spend.
+            entry.skip(1);
+            entry.readVarint();
+            Spend spend = Spend.readFrom(entry);
+            if (committeeIds.contains(spend.committeeId()) && keys.contains(spend.partitionKey())) {
+                for (Input input : spend.inputs()) {
+                    LockReference lock = new LockReference(
+                            spend.partitionKey(),
+                            input.lockId().word0(),
+                            input.lockId().word1());
+                    ranges.add(new SettledRange(spend.id(), lock, maxFallbackTimeMillis, input.offset(), input.end()));
+                }
+            }
+        }
+        return ranges;
+    }
+}

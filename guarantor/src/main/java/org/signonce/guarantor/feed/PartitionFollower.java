@@ -1,0 +1,218 @@
+package org.signonce.guarantor.feed;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.signonce.guarantor.member.ShardPrimary;
+import org.signonce.guarantor.store.LockKey;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.api.ledger.SettledRange;
+import org.signonce.protocol.api.ledger.SpendFeedCursor;
+import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.SpendFeedPage;
+import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * Follows one ledger partition for one shard, until the shard is sealed. It polls the spend feed, and reads the batches
+ * that the feed no longer holds from their exports at the same time.
+ *
+ * <p>No vote waits for it, with one exception. A shard that has not polled for seconds was itself out of service, and stays
+ * so until it has caught up, the ledger has failed a call, or {@link #MAX_CATCH_UP_MILLIS} have passed.
+ */
+final class PartitionFollower {
+    private static final long POLL_INTERVAL_MILLIS = 500;
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(1_500);
+
+    /** Above the timeout of a poll, so that no fault of the ledger looks like an outage of the shard. */
+    private static final long MIN_OUTAGE_MILLIS = 4_000;
+
+    private static final long MAX_CATCH_UP_MILLIS = 5_000;
+
+    private final SpendFollower.Context context;
+    private final Environment environment;
+    private final ShardPrimary primary;
+    private final int partition;
+    private final KeyRange keys;
+    private final ExportReader exports;
+
+    private List<Integer> committeeIds;
+    private SpendFeedCursor cursor;
+
+    /** The batches from {@code gapHeight} to below {@code gapEndHeight} remain to be read from their exports. */
+    private long gapHeight;
+
+    private long gapEndHeight;
+    private long pollMillis;
+    private long catchUpDeadlineMillis;
+    private long completeMillis;
+
+    PartitionFollower(SpendFollower.Context context, ShardPrimary primary, int partition) {
+        this.context = context;
+        this.environment = context.environment();
+        this.primary = primary;
+        this.partition = partition;
+        this.keys = primary.getConfiguration().range();
+        this.exports = new ExportReader(environment, context.directory(), partition, keys);
+        committeeIds = SpendFeedMethods.listFollowedIds(context.directory().committees(), context.operator());
+        FeedProgress progress = context.progress().get(partition, keys);
+        cursor = SpendFeedCursor.of(progress.position());
+        completeMillis = environment.getMonotonicMillis();
+        catchUpDeadlineMillis = completeMillis;
+        pollMillis = completeMillis - Math.abs(environment.getWallMillis() - progress.pollTimeMillis());
+    }
+
+    boolean hasCommittees() {
+        return !committeeIds.isEmpty();
+    }
+
+    boolean isCatchingUp() {
+        long nowMillis = environment.getMonotonicMillis();
+        return nowMillis < catchUpDeadlineMillis || nowMillis - pollMillis >= MIN_OUTAGE_MILLIS;
+    }
+
+    long getLagMillis() {
+        return hasCommittees() ? environment.getMonotonicMillis() - completeMillis : 0;
+    }
+
+    void poll() {
+        if (primary.isSealed()) {
+            return;
+        }
+        long nowMillis = environment.getMonotonicMillis();
+        if (nowMillis - pollMillis >= MIN_OUTAGE_MILLIS) {
+            catchUpDeadlineMillis = nowMillis + MAX_CATCH_UP_MILLIS;
+        }
+        pollMillis = nowMillis;
+        environment
+                .getNetwork()
+                .call(
+                        context.directory().ledgerPartitions().get(partition).primary(),
+                        SpendFeedMethods.READ_SPEND_FEED,
+                        new SpendFeedQuery(context.operator(), keys, cursor),
+                        POLL_TIMEOUT,
+                        result -> {
+                            switch (result) {
+                                case CallResult.Success<SpendFeedPage>(SpendFeedPage page) -> handlePage(page);
+                                case CallResult.Failure<SpendFeedPage> _ -> {
+                                    endCatchUp();
+                                    finishPoll(false);
+                                }
+                            }
+                        });
+    }
+
+    private void handlePage(SpendFeedPage page) {
+        committeeIds = page.committeeIds();
+        if (page.gapEndHeight() > 0 && hasCommittees()) {
+            addGap(cursor.committed().height(), page.gapEndHeight());
+        }
+        addRanges(page.ranges(), () -> {
+            cursor = page.cursor();
+            finishPoll(page.hasMore());
+        });
+        if (!page.hasMore() && !hasGap()) {
+            completeMillis = pollMillis;
+            endCatchUp();
+        }
+    }
+
+    private void finishPoll(boolean hasMore) {
+        if (hasCommittees()) {
+            SpendFeedPosition position =
+                    hasGap() ? cursor.committed().min(new SpendFeedPosition(gapHeight, 0)) : cursor.committed();
+            long wallMillis = environment.getWallMillis() - (environment.getMonotonicMillis() - pollMillis);
+            context.progress().merge(new FeedProgress(partition, keys, position, Math.max(0, wallMillis)));
+        }
+        long delayMillis = hasMore ? 0 : pollMillis + POLL_INTERVAL_MILLIS - environment.getMonotonicMillis();
+        environment.schedule(Duration.ofMillis(Math.max(0, delayMillis)), this::poll);
+    }
+
+    private void endCatchUp() {
+        catchUpDeadlineMillis = environment.getMonotonicMillis();
+    }
+
+    private boolean hasGap() {
+        return gapHeight < gapEndHeight;
+    }
+
+    private void addGap(long firstHeight, long endHeight) {
+        boolean isReading = hasGap();
+        gapEndHeight = Math.max(gapEndHeight, endHeight);
+        if (!isReading) {
+            gapHeight = Math.max(firstHeight, exports.getOldestRelevantHeight(endHeight));
+            readExport(0);
+        }
+    }
+
+    private void readExport(int exportCursor) {
+        if (exportCursor == 0) {
+            // A node with an empty disk learns the progress from its peers only after its first poll.
+            gapHeight = Math.max(
+                    gapHeight,
+                    context.progress().get(partition, keys).position().height());
+        }
+        if (primary.isSealed() || !hasGap()) {
+            return;
+        }
+        exports.readPage(gapHeight, exportCursor, committeeIds, result -> {
+            switch (result) {
+                case CallResult.Success<ExportReader.Page>(ExportReader.Page page) ->
+                    addRanges(
+                            page.ranges().stream()
+                                    .map(this::withKnownFallbackTime)
+                                    .toList(),
+                            () -> {
+                                gapHeight += page.nextCursor() == 0 ? 1 : 0;
+                                readExport(page.nextCursor());
+                            });
+                case CallResult.Failure<ExportReader.Page> _ ->
+                    environment.schedule(Duration.ofMillis(POLL_INTERVAL_MILLIS), () -> readExport(exportCursor));
+            }
+        });
+    }
+
+    /** An export gives only an upper bound, which would postpone the deletion of a known lock. */
+    private SettledRange withKnownFallbackTime(SettledRange range) {
+        long fallbackTimeMillis = context.table().getFallbackTimeMillis(getLockKey(range), range.fallbackTimeMillis());
+        return new SettledRange(range.spendId(), range.lock(), fallbackTimeMillis, range.start(), range.end());
+    }
+
+    /** Writes only the ranges that the table lacks. The others may still be in flight, so {@code onReplicated} waits for both. */
+    private void addRanges(List<SettledRange> ranges, Runnable onReplicated) {
+        if (primary.isSealed()) {
+            return;
+        }
+        List<SpendRecord> spends = new ArrayList<>(ranges.size());
+        for (SettledRange range : ranges) {
+            spends.add(new SpendRecord(
+                    range.spendId(),
+                    List.of(new SpendRecord.Range(
+                            getLockKey(range), range.fallbackTimeMillis(), range.start(), range.end()))));
+        }
+        LockTable table = context.table();
+        table.prefetchLocks(spends);
+        long timeSeconds = LockStore.getTimeSeconds(environment);
+        List<SpendRecord> addedSpends = new ArrayList<>();
+        for (SpendRecord spend : spends) {
+            if (!table.containsRecord(spend.ranges().getFirst(), spend.spendId())) {
+                table.addSpend(spend, timeSeconds);
+                addedSpends.add(spend);
+            }
+        }
+        context.recordCounter().add(addedSpends.size());
+        primary.writeWithoutVote(addedSpends, onReplicated);
+    }
+
+    private static LockKey getLockKey(SettledRange range) {
+        return new LockKey(
+                range.lock().partitionKey(),
+                range.lock().idWord0(),
+                range.lock().idWord1());
+    }
+}

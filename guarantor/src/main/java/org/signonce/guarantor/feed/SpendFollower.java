@@ -1,0 +1,103 @@
+package org.signonce.guarantor.feed;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.signonce.guarantor.member.ReplicaSet;
+import org.signonce.guarantor.member.ShardPrimary;
+import org.signonce.guarantor.store.LockTable;
+import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.metrics.Counter;
+
+/**
+ * Makes each shard of which this process is the primary record the spends that the ledger has settled, for the committees
+ * in which fewer than three equivocators suffice for a double spend. An operator that never voted for a spend then still
+ * refuses its coins.
+ */
+public final class SpendFollower {
+    /** What the followers of one node share. */
+    record Context(
+            Environment environment,
+            NetworkDirectory directory,
+            PublicKey operator,
+            LockTable table,
+            ProgressTable progress,
+            Counter recordCounter) {}
+
+    private final Context context;
+    private final ReplicaSet replicas;
+    private final IntSet unfollowedCommitteeIds = new IntOpenHashSet();
+    private final Map<ShardPrimary, List<PartitionFollower>> followersByPrimary = new LinkedHashMap<>();
+
+    public SpendFollower(
+            Environment environment,
+            NetworkDirectory directory,
+            PublicKey operator,
+            LockTable table,
+            ReplicaSet replicas) {
+        Counter recordCounter = environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_guarantor_followed_records_total",
+                        "Records that were learned from the ledger and not by a vote.");
+        this.context = new Context(environment, directory, operator, table, new ProgressTable(), recordCounter);
+        this.replicas = replicas;
+        directory.committees().stream()
+                .filter(committee -> !SpendFeedMethods.isFollowed(committee))
+                .forEach(committee -> unfollowedCommitteeIds.add(committee.id()));
+    }
+
+    public void start() {
+        new ProgressExchange(
+                        context.environment(),
+                        context.directory().parameters().networkId(),
+                        replicas,
+                        context.progress())
+                .start();
+        replicas.setPrimaryListener(this::startFollowers);
+        context.environment()
+                .getMetrics()
+                .registerGauge(
+                        "signonce_guarantor_feed_lag_seconds",
+                        "The longest time since a shard of this primary held all settled spends that it follows.",
+                        () -> streamFollowers()
+                                        .mapToLong(PartitionFollower::getLagMillis)
+                                        .max()
+                                        .orElse(0)
+                                / 1000.0);
+    }
+
+    /** Returns the committees for which {@code primary} must not vote now, because it is catching up after an outage. */
+    public IntPredicate getSuspendedCommittees(ShardPrimary primary) {
+        boolean isCatchingUp =
+                followersByPrimary.getOrDefault(primary, List.of()).stream().anyMatch(PartitionFollower::isCatchingUp);
+        return committeeId -> isCatchingUp && !unfollowedCommitteeIds.contains(committeeId);
+    }
+
+    public boolean isCatchingUp() {
+        return streamFollowers().anyMatch(follower -> follower.hasCommittees() && follower.isCatchingUp());
+    }
+
+    private Stream<PartitionFollower> streamFollowers() {
+        followersByPrimary.keySet().removeIf(ShardPrimary::isSealed);
+        return followersByPrimary.values().stream().flatMap(List::stream);
+    }
+
+    private void startFollowers(ShardPrimary primary) {
+        followersByPrimary.keySet().removeIf(ShardPrimary::isSealed);
+        List<PartitionFollower> followers = IntStream.range(
+                        0, context.directory().ledgerPartitions().size())
+                .mapToObj(partition -> new PartitionFollower(context, primary, partition))
+                .toList();
+        followersByPrimary.put(primary, followers);
+        followers.forEach(PartitionFollower::poll);
+    }
+}

@@ -1,0 +1,72 @@
+package org.signonce.ledger.service;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Reports to the watchtowers the certificates that no gateway submitted, and so none has reported. A watchtower then
+ * finds a later conflict by itself, while this partition or its mirror is down.
+ */
+final class CertificateForwarder {
+    private final Environment environment;
+    private final NetworkDirectory directory;
+    private final WatchtowerClient watchtowers;
+    private final Set<String> acquirers;
+
+    CertificateForwarder(Environment environment, NetworkDirectory directory) {
+        this.environment = environment;
+        this.directory = directory;
+        watchtowers = new WatchtowerClient(environment, directory);
+        acquirers = directory.gatewayGroups().stream()
+                .flatMap(group -> group.members().stream())
+                .map(Endpoint::organization)
+                .collect(Collectors.toSet());
+    }
+
+    /** Forwards those of the verified {@code certificates} whose decision took effect in batch {@code openHeight}. */
+    void forward(Caller caller, List<Certificate> certificates, List<Decision> decisions, long openHeight) {
+        if (directory.watchtowerGroups().isEmpty() || acquirers.contains(caller.organization())) {
+            return;
+        }
+        Map<Integer, List<Certificate>> certificatesByGroup = new TreeMap<>();
+        for (int index = 0; index < certificates.size(); index++) {
+            Certificate certificate = certificates.get(index);
+            Decision decision = decisions.get(index);
+            if (!decision.outcome().isRefusal() && decision.height() == openHeight) {
+                certificatesByGroup
+                        .computeIfAbsent(
+                                directory.getWatchtowerGroupIndex(
+                                        certificate.spend().partitionKey()),
+                                _ -> new ArrayList<>())
+                        .add(certificate);
+            }
+        }
+        certificatesByGroup.forEach((group, selected) -> environment.offload(
+                () -> encodeValidVotes(selected), bundle -> watchtowers.reportVotes(group, bundle)));
+    }
+
+    /** Invalid votes would let a submitter fill the ledger's share of the watchtowers' memory. */
+    private static byte[] encodeValidVotes(List<Certificate> certificates) {
+        return new CertificateBundle(certificates.stream()
+                        .map(certificate -> new Certificate(
+                                certificate.signedSpend(),
+                                certificate.votes().stream()
+                                        .filter(Vote::verify)
+                                        .toList()))
+                        .toList())
+                .encode();
+    }
+}
