@@ -98,7 +98,7 @@ public final class Wallet implements AutoCloseable {
         return loop.environment().callOnLoop(agent::getBalance);
     }
 
-    /** Signs a payment, offline. Concurrent calls get disjoint ranges; the same invoice gets the same bytes. */
+    /** Signs a payment, offline. Concurrent calls get disjoint ranges; an invoice is signed only once. */
     public Payment pay(Invoice invoice) {
         return loop.await(() -> agent.pay(invoice));
     }

@@ -98,6 +98,9 @@ final class PayCommand extends WalletSubcommand {
             long latencyMillis =
                     Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
             awaitReversals(terminal);
+            if (result.refusal() == RefusalCode.CONFLICT) {
+                resynchronizeOffsets(wallet);
+            }
             requireAccepted(result);
             long spendable = wallet.getBalance().spendable();
             output.printResult(
@@ -112,6 +115,15 @@ final class PayCommand extends WalletSubcommand {
             terminal.awaitReversals(Duration.ofMillis(timeoutMillis));
         } catch (CallFailedException _) {
             output.printProgress("A failed tap is not reversed yet; the next 'wallet pay' resumes the reversal.");
+        }
+    }
+
+    /** Another device has signed the same coins, and perhaps the next ones too. */
+    private void resynchronizeOffsets(Wallet wallet) {
+        try {
+            wallet.refresh();
+        } catch (CallFailedException _) {
+            output.printProgress("The ledger does not answer; run 'signonce wallet sync' before the next payment.");
         }
     }
 

@@ -117,8 +117,9 @@ public final class WalletCommand {
 
     @Command(
             name = "sync",
-            description = "Run the wallet's maintenance: recover unused ranges, repeat pending transfers, renew and "
-                    + "reclaim expiring locks, and leave a committee with a convicted operator.")
+            description =
+                    "Run the wallet's maintenance: recover unused ranges and failed taps, repeat pending transfers, "
+                            + "renew and reclaim expiring locks, and leave a retired or compromised committee.")
     static final class Synchronize extends WalletSubcommand {
         @Option(names = "--wait", description = "Repeat after each confirmation until no funds are pending.")
         private boolean waiting;

@@ -15,6 +15,7 @@ import org.signonce.cli.Output;
 import org.signonce.cli.TextTable;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.WaitingRange;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.cluster.Deployment;
@@ -57,7 +58,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
             return ExitCode.OK;
         } catch (WalletException exception) {
             throw new CommandException(
-                    ExitCode.REFUSED,
+                    exception.getCode() == WalletException.Code.NO_COMMITTEE ? ExitCode.UNAVAILABLE : ExitCode.REFUSED,
                     exception.getCode().name().toLowerCase(Locale.ROOT),
                     String.valueOf(exception.getMessage()));
         } catch (DecodeException exception) {
@@ -133,13 +134,29 @@ abstract class WalletSubcommand implements Callable<Integer> {
         TextTable locks = new TextTable("lock", "committee", "amount", "signed", "fallback time", "state");
         for (Balance.LockSummary lock : balance.locks()) {
             locks.addRow(
-                    lock.lockId().toString().substring(0, 12),
+                    abbreviateHash(lock.lockId()),
                     lock.committeeId(),
                     lock.amount(),
                     lock.nextOffset(),
                     Instant.ofEpochSecond(lock.fallbackTimeMillis() / 1000),
                     lock.reclaimQueued() ? "reclaim queued" : lock.confirmed() ? "confirmed" : "pending");
         }
-        output.printResult(balance, balance.locks().isEmpty() ? totals.toString() : totals + "\n" + locks);
+        StringBuilder text = new StringBuilder(balance.locks().isEmpty() ? totals.toString() : totals + "\n" + locks);
+        if (balance.reserved() > 0) {
+            text.append("%nA further %d in the account is reserved for reversals.".formatted(balance.reserved()));
+        }
+        for (WaitingRange waiting : balance.waitingRanges()) {
+            text.append("%nThe range [%d, %d) of lock %s is waiting: %s."
+                    .formatted(
+                            waiting.range().offset(),
+                            waiting.range().end(),
+                            abbreviateHash(waiting.range().lockId()),
+                            waiting.reason().getDescription()));
+        }
+        output.printResult(balance, text.toString());
+    }
+
+    private static String abbreviateHash(Hash hash) {
+        return hash.toString().substring(0, 12);
     }
 }

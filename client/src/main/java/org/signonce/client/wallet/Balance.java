@@ -4,16 +4,25 @@ import java.util.List;
 import org.signonce.protocol.crypto.Hash;
 
 /**
- * A wallet's funds in minor units, as of its last contact with the ledger.
+ * A wallet's funds in minor units, as of its last contact with the ledger. Each coin is in exactly one amount.
  *
  * @param spendable what the wallet can pay now
  * @param pending on its way into a lock or back to the account
- * @param unsettled signed for a payee, but not yet seen on the ledger
+ * @param unsettled signed, but not yet seen on the ledger; it either reaches its payee or returns
  * @param awaitingReclaim locked and not spendable; it returns to the account at the lock's fallback time
- * @param account the ledger account's balance, from which locks are funded
+ * @param account the ledger account's available balance, from which locks are funded
+ * @param reserved payments to the account that their terminals may still reverse
+ * @param waitingRanges why overdue coins of {@code unsettled} and {@code awaitingReclaim} have not returned
  */
 public record Balance(
-        long spendable, long pending, long unsettled, long awaitingReclaim, long account, List<LockSummary> locks) {
+        long spendable,
+        long pending,
+        long unsettled,
+        long awaitingReclaim,
+        long account,
+        long reserved,
+        List<LockSummary> locks,
+        List<WaitingRange> waitingRanges) {
     /** One lock. The coins from {@code nextOffset} on are not signed for anyone. */
     public record LockSummary(
             Hash lockId,
@@ -23,4 +32,9 @@ public record Balance(
             long fallbackTimeMillis,
             boolean confirmed,
             boolean reclaimQueued) {}
+
+    public Balance(
+            long spendable, long pending, long unsettled, long awaitingReclaim, long account, List<LockSummary> locks) {
+        this(spendable, pending, unsettled, awaitingReclaim, account, 0, locks, List.of());
+    }
 }

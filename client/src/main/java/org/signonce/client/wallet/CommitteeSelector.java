@@ -1,6 +1,8 @@
 package org.signonce.client.wallet;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,10 +18,13 @@ import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** The committees that a wallet knows, and which of them contain an operator that equivocated. */
+/** The committees that a wallet knows, and which of them are fit to guard its funds. */
 final class CommitteeSelector {
     private final Map<Integer, Committee> committees = new TreeMap<>();
+
+    /** The registry also lists here the committees that are below the floor or lack a bond, which may change. */
     private final Set<Integer> retiredIds = new HashSet<>();
+
     private final Set<PublicKey> convictedOperators = new HashSet<>();
 
     CommitteeSelector(List<Committee> genesisCommittees) {
@@ -28,6 +33,7 @@ final class CommitteeSelector {
 
     void update(Registry registry) {
         registry.committees().forEach(committee -> committees.put(committee.id(), committee));
+        retiredIds.clear();
         retiredIds.addAll(registry.retiredCommitteeIds());
         for (Evidence evidence : registry.convictions()) {
             if (!convictedOperators.contains(evidence.operator()) && evidence.verify()) {
@@ -53,27 +59,64 @@ final class CommitteeSelector {
                         .count();
     }
 
-    /**
-     * Returns the committee for new locks. Among the open ones with the fewest convictions it takes the preferred one,
-     * else the one that holds most of the wallet's funds, else one by the owner's hash, which spreads wallets evenly.
-     */
-    int selectCommittee(WalletState state, @Nullable Integer preferredId) {
-        Comparator<Integer> rank =
-                Comparator.<Integer, Boolean>comparing(retiredIds::contains).thenComparingLong(this::countConvictions);
-        int bestId = committees.keySet().stream().min(rank).orElseThrow();
-        List<Integer> candidates = committees.keySet().stream()
-                .filter(id -> rank.compare(id, bestId) == 0)
+    /** Returns the members whose votes receivers count. */
+    List<PublicKey> listUnconvictedOperators(Committee committee) {
+        return committee.operators().stream()
+                .filter(operator -> !convictedOperators.contains(operator))
                 .toList();
-        if (preferredId != null && candidates.contains(preferredId)) {
-            return preferredId;
+    }
+
+    /** Returns whether enough unconvicted members remain for a certificate. */
+    boolean canCertify(int committeeId) {
+        Committee committee = committees.get(committeeId);
+        return committee == null || committee.size() - countConvictions(committeeId) >= committee.threshold();
+    }
+
+    /**
+     * Returns whether funds leave {@code sourceId} for {@code targetId} before their renewal. A few convictions in a wide
+     * committee are no reason, since all of its wallets would move at once.
+     */
+    boolean shouldMove(int sourceId, int targetId) {
+        return retiredIds.contains(sourceId)
+                || (isCompromised(sourceId)
+                        && (!isCompromised(targetId) || countConvictions(sourceId) > countConvictions(targetId)));
+    }
+
+    /**
+     * Returns the committees that take new locks, best first: those that are not compromised, and then by the fewest
+     * convictions. Among equals the preferred one is first, then the one that holds most of the wallet's funds, then
+     * one by the owner's hash, which spreads wallets evenly.
+     */
+    List<Integer> rankCommittees(WalletState state, @Nullable Integer preferredId) {
+        Comparator<Integer> health =
+                Comparator.comparing(this::isCompromised).thenComparingLong(this::countConvictions);
+        Map<Integer, List<Integer>> idsByHealth = new TreeMap<>(health);
+        for (int id : committees.keySet()) {
+            if (!retiredIds.contains(id) && canCertify(id)) {
+                idsByHealth.computeIfAbsent(id, _ -> new ArrayList<>()).add(id);
+            }
         }
         Map<Integer, Long> fundsByCommittee = new HashMap<>();
         for (HeldLock held : state.locks.values()) {
             fundsByCommittee.merge(held.lock.committeeId(), held.getUnsignedAmount(), Long::sum);
         }
-        return candidates.stream()
-                .filter(fundsByCommittee::containsKey)
-                .max(Comparator.comparing(id -> fundsByCommittee.getOrDefault(id, 0L)))
-                .orElse(candidates.get((int) (PartitionKey.hashKey(state.networkId, state.owner) % candidates.size())));
+        List<Integer> rankedIds = new ArrayList<>();
+        for (List<Integer> ids : idsByHealth.values()) {
+            Collections.rotate(ids, -(int) (PartitionKey.hashKey(state.networkId, state.owner) % ids.size()));
+            ids.sort(Comparator.<Integer, Boolean>comparing(id -> !id.equals(preferredId))
+                    .thenComparingLong(id -> -fundsByCommittee.getOrDefault(id, -1L)));
+            rankedIds.addAll(ids);
+        }
+        return rankedIds;
+    }
+
+    /** Returns whether one more conviction would reach 2k - n, or leave fewer than k members that can vote. */
+    private boolean isCompromised(int committeeId) {
+        Committee committee = committees.get(committeeId);
+        long convictionCount = countConvictions(committeeId);
+        return committee != null
+                && convictionCount > 0
+                && (convictionCount + 1 >= committee.getQuorumOverlap()
+                        || convictionCount >= committee.size() - committee.threshold());
     }
 }

@@ -26,7 +26,7 @@ final class InputSelector {
             for (Comparator<HeldLock> order : List.of(EARLIEST_FIRST, LARGEST_FIRST)) {
                 List<Input> inputs =
                         takeInputs(committeeLocks.stream().sorted(order).toList(), amount);
-                if (inputs.stream().mapToLong(Input::amount).sum() == amount) {
+                if (sumAmounts(inputs) == amount) {
                     return inputs;
                 }
             }
@@ -60,6 +60,10 @@ final class InputSelector {
                     .add(held);
         }
         return locksByCommittee.values();
+    }
+
+    static long sumAmounts(List<Input> ranges) {
+        return ranges.stream().mapToLong(Input::amount).sum();
     }
 
     static long sumUnsigned(List<HeldLock> locks) {

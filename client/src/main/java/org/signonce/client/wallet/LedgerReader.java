@@ -1,39 +1,58 @@
 package org.signonce.client.wallet;
 
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.Futures;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Brings a wallet's state up to date with the ledger. One refresh runs at a time. */
 final class LedgerReader {
+    private static final Set<Outcome> CONSUMING_OUTCOMES =
+            Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
+    private static final Duration REGISTRY_TIMEOUT = Duration.ofSeconds(1);
+
     private final Environment environment;
     private final LedgerClient ledger;
     private final WalletStore store;
     private final WalletState state;
     private final CommitteeSelector committees;
+    private final LockSchedule schedule;
+    private final Consumer<Registry> registryListener;
     private long sealedHeight;
 
-    LedgerReader(Environment environment, LedgerClient ledger, WalletStore store, CommitteeSelector committees) {
+    LedgerReader(
+            Environment environment,
+            LedgerClient ledger,
+            WalletStore store,
+            LockSchedule schedule,
+            CommitteeSelector committees,
+            CommitteePoller poller) {
+        this.schedule = schedule;
+        this.registryListener = registry -> {
+            poller.addOperators(registry);
+            committees.update(registry);
+        };
         this.environment = environment;
         this.ledger = ledger;
         this.store = store;
@@ -41,21 +60,32 @@ final class LedgerReader {
         this.committees = committees;
     }
 
-    /** Reads the time first, so that the locks are at least as new as the time by which maintenance judges them. */
-    CompletableFuture<Void> refresh(Consumer<Registry> registryListener) {
+    /**
+     * Reads the time first, so that the locks are at least as new as the time by which maintenance judges them. The
+     * spends are read last and show which coins left the locks for a credit that the account did not include. All answers
+     * are applied in one turn, so no balance counts a coin twice.
+     */
+    CompletableFuture<Void> refresh() {
         int partition = selectPartition();
         CompletableFuture<Void> time = Futures.<PartitionStatus>call(callback -> ledger.getStatus(partition, callback))
                 .thenAccept(this::applyTime);
-        CompletableFuture<Void> registry = Futures.<Registry>call(callback -> ledger.getRegistry(partition, callback))
-                .thenAccept(registryListener.andThen(committees::update));
-        return CompletableFuture.allOf(time, registry)
-                .thenCompose(_ -> readTransfers())
-                .thenCompose(_ -> readLocks())
-                .thenCompose(_ -> Futures.<AccountStatus>call(callback -> ledger.getAccount(state.owner, callback)))
-                .thenAccept(account -> {
-                    state.accountBalance = account.balance();
-                    store.saveCheckpoint();
-                });
+        return CompletableFuture.allOf(time, readRegistry(partition))
+                .thenCompose(
+                        _ -> Futures.<AccountDetails>call(callback -> ledger.getAccountDetails(state.owner, callback)))
+                .thenCompose(account -> fetchLocks().thenCompose(locks -> {
+                    List<Spend> spends = state.openSpends.values().stream()
+                            .map(OpenSpend::spend)
+                            .toList();
+                    return Futures.<List<SpendDetails>>call(callback -> ledger.getSpendDetails(spends, callback))
+                            .thenAccept(details -> applyAnswers(account, locks, spends, details));
+                }));
+    }
+
+    /** Updates the committees if the ledger answers soon. A transfer does not depend on the ledger. */
+    CompletableFuture<?> tryReadRegistry() {
+        CompletableFuture<Void> timeout = new CompletableFuture<>();
+        environment.schedule(REGISTRY_TIMEOUT, () -> timeout.complete(null));
+        return CompletableFuture.anyOf(readRegistry(selectPartition()).exceptionally(_ -> null), timeout);
     }
 
     /** Waits for the batch after the one that the last refresh saw. */
@@ -86,72 +116,117 @@ final class LedgerReader {
         store.clock = new LedgerClock(status.sealedHeader().header().timeMillis(), environment.getWallMillis());
     }
 
-    private CompletableFuture<Void> readTransfers() {
-        List<Spend> spends =
-                state.listTransfers().stream().map(OpenSpend::spend).toList();
-        return Futures.<List<SpendStatus>>call(callback -> ledger.getSpendStatuses(spends, callback))
-                .thenAccept(statuses -> {
-                    for (int index = 0; index < spends.size(); index++) {
-                        Decision decision = statuses.get(index).certificate();
-                        if (decision != null) {
-                            applyTransfer(
-                                    spends.get(index),
-                                    decision,
-                                    statuses.get(index).isConfirmed());
-                        } else if (state.isConsumed(spends.get(index))) {
-                            // The locks were read before this answer, so another spend or a reclaim took the coins.
-                            state.removeSpend(spends.get(index));
-                        }
-                    }
-                });
+    private CompletableFuture<Void> readRegistry(int partition) {
+        return Futures.<Registry>call(callback -> ledger.getRegistry(partition, callback))
+                .thenAccept(registryListener);
     }
 
-    private void applyTransfer(Spend spend, Decision decision, boolean confirmed) {
-        Lock lock = spend.getPayeeLock();
-        if (lock != null && lock.owner().equals(state.owner) && decision.outcome() == Outcome.SETTLED) {
-            state.addLock(lock, true);
-            state.removeSpend(spend);
-        } else if (confirmed) {
-            state.removeSpend(spend);
-        }
-    }
-
-    private CompletableFuture<Void> readLocks() {
+    /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
+    private CompletableFuture<List<LockStatus>> fetchLocks() {
         List<CompletableFuture<List<LockStatus>>> listings = committees.listCommittees().stream()
                 .map(committee -> Futures.<List<LockStatus>>call(
                         callback -> ledger.getLocks(committee.id(), state.owner, callback)))
                 .toList();
         return Futures.collect(listings).thenCompose(pages -> {
-            Set<Hash> liveIds = new HashSet<>();
-            pages.stream().flatMap(List::stream).forEach(status -> {
-                HeldLock held = state.addLock(status.lock(), false);
-                held.update(status);
-                liveIds.add(held.id);
-            });
-            store.saveCheckpoint();
-            List<CompletableFuture<Void>> lookups = new ArrayList<>();
-            for (HeldLock held : state.locks.values()) {
-                if (!liveIds.contains(held.id)) {
-                    lookups.add(readUnlistedLock(held));
-                }
-            }
-            return Futures.collect(lookups).thenAccept(_ -> {});
+            List<LockStatus> listed = pages.stream().flatMap(List::stream).toList();
+            Set<Lock> listedLocks = listed.stream().map(LockStatus::lock).collect(Collectors.toSet());
+            return Futures.collect(state.locks.values().stream()
+                            .filter(held -> !listedLocks.contains(held.lock))
+                            .map(this::fetchUnlistedLock)
+                            .toList())
+                    .thenApply(unlisted -> Stream.concat(
+                                    listed.stream(), unlisted.stream().flatMap(Optional::stream))
+                            .toList());
         });
     }
 
-    /** A lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
-    private CompletableFuture<Void> readUnlistedLock(HeldLock held) {
+    private CompletableFuture<Optional<LockStatus>> fetchUnlistedLock(HeldLock held) {
         return Futures.<CallResult<LockStatus>>capture(
                         callback -> ledger.getLock(held.lock.committeeId(), state.owner, held.id, callback))
-                .thenAccept(result -> {
-                    if (result instanceof CallResult.Failure<LockStatus> failure
-                            && failure.code() == ErrorCode.NOT_FOUND) {
-                        return;
-                    }
-                    LockStatus.State lockState = result.getOrThrow().state();
-                    if (lockState == LockStatus.State.FULLY_SPENT || lockState == LockStatus.State.RECLAIMED) {
-                        state.locks.remove(held.id);
-                    }
-                });
+                .thenApply(result -> result instanceof CallResult.Failure<LockStatus> failure
+                                && failure.code() == ErrorCode.NOT_FOUND
+                        ? Optional.empty()
+                        : Optional.of(result.getOrThrow()));
+    }
+
+    private void applyAnswers(
+            AccountDetails account, List<LockStatus> locks, List<Spend> spends, List<SpendDetails> details) {
+        // The wallet's own new locks come first, because their offsets are known.
+        for (int index = 0; index < spends.size(); index++) {
+            Lock lock = getOwnNewLock(spends.get(index), details.get(index));
+            if (lock != null) {
+                state.addLock(lock, true);
+            }
+        }
+        for (LockStatus status : locks) {
+            HeldLock held = state.addLock(status.lock(), false);
+            switch (status.state()) {
+                case OPEN, RECLAIM_QUEUED -> held.update(status);
+                case FULLY_SPENT, RECLAIMED -> state.locks.remove(held.id);
+            }
+        }
+        state.accountBalance = account.getAvailableAmount();
+        state.reservedAmount = account.reservedAmount();
+        state.incomingAmount = 0;
+        long creditedHeight = Math.max(account.creditedHeight(), sealedHeight);
+        for (int index = 0; index < spends.size(); index++) {
+            OpenSpend open = state.openSpends.get(spends.get(index).paymentId());
+            if (open != null) {
+                long incomingAmount = computeIncomingAmount(open, details.get(index), creditedHeight);
+                state.incomingAmount += incomingAmount;
+                applySpend(correctReleaseTime(open), details.get(index).status(), incomingAmount > 0);
+            }
+        }
+        store.saveCheckpoint();
+    }
+
+    private @Nullable Lock getOwnNewLock(Spend spend, SpendDetails details) {
+        Decision decision = details.status().certificate();
+        boolean created = decision != null && decision.outcome() == Outcome.SETTLED;
+        return created && spend.payee().key().equals(state.owner) ? spend.getPayeeLock() : null;
+    }
+
+    private long computeIncomingAmount(OpenSpend open, SpendDetails details, long creditedHeight) {
+        Decision decision = details.status().certificate();
+        if (decision == null || decision.height() <= creditedHeight) {
+            return details.refunds().inTransitAmount();
+        }
+        boolean paysAccount = open.paysOwner() && getOwnNewLock(open.spend(), details) == null;
+        return details.refunds().inTransitAmount()
+                + details.returnedAmount()
+                + (paysAccount ? details.lockPaidAmount() : 0);
+    }
+
+    /** The estimate of ledger time runs ahead after a clock step or a ledger stall. */
+    private OpenSpend correctReleaseTime(OpenSpend open) {
+        long timeMillis = store.clock.ledgerTimeMillis();
+        if (open.releaseTimeMillis() <= timeMillis + schedule.getRecoveryDelayMillis()) {
+            return open;
+        }
+        OpenSpend corrected = new OpenSpend(open.spend(), open.kind(), timeMillis);
+        state.openSpends.put(open.spend().paymentId(), corrected);
+        return corrected;
+    }
+
+    /** A payment is kept until it is overdue, so that a retry of its invoice gets the same bytes. */
+    private void applySpend(OpenSpend open, SpendStatus status, boolean hasIncomingAmount) {
+        Spend spend = open.spend();
+        Decision decision = status.certificate();
+        boolean isOverdue = open.isOverdue(schedule, store.clock.ledgerTimeMillis());
+        if (decision != null && CONSUMING_OUTCOMES.contains(decision.outcome())) {
+            state.listHeldInputs(spend).forEach(input -> state.getLock(input).addSettledRange(input));
+        } else if (state.isConsumed(spend)
+                || status.reversal() != null
+                || (!open.isActiveTransfer() && (isOverdue || open.kind() != OpenSpend.Kind.PAYMENT))) {
+            // The spend has failed, which a spend of another device may have caused.
+            state.listHeldInputs(spend).forEach(input -> state.getLock(input).offsetSuspect = true);
+            if (open.isActiveTransfer() && decision == null) {
+                state.abandonTransfer(spend);
+            }
+        }
+        boolean isFinished = decision != null || state.isFullyConsumed(spend);
+        if (isFinished && !hasIncomingAmount && (isOverdue || open.kind() != OpenSpend.Kind.PAYMENT)) {
+            state.removeSpend(spend);
+        }
     }
 }

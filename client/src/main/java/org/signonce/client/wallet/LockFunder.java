@@ -39,7 +39,7 @@ final class LockFunder {
                         outcome == Outcome.INSUFFICIENT_FUNDS
                                 ? WalletException.Code.INSUFFICIENT_FUNDS
                                 : WalletException.Code.REFUSED,
-                        "the ledger refused to lock amount=%d of account balance=%d: %s"
+                        "the ledger refused to lock amount=%d of available account balance=%d: %s"
                                 .formatted(amount, state.accountBalance, outcome.getExternalName()));
             }
             return funding.getFundedLocks(state.networkId).getFirst();

@@ -1,124 +1,71 @@
 package org.signonce.client.wallet;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.signonce.client.Futures;
-import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.protocol.Committee;
-import org.signonce.protocol.Input;
-import org.signonce.protocol.IntervalSet;
-import org.signonce.protocol.PartitionKey;
-import org.signonce.protocol.Payee;
-import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
-import org.signonce.protocol.api.ledger.OperatorRecord;
-import org.signonce.protocol.api.ledger.Registry;
-import org.signonce.runtime.Environment;
-import org.signonce.runtime.directory.NetworkDirectory;
-import org.signonce.runtime.rpc.CallResult;
 
-/**
- * Finds how far a lock that the wallet did not create is signed. It takes the second-highest offset that the lock's
- * guarantors report, so one liar cannot make the wallet skip funds. With fewer than n - k + 2 honest answers the
- * offset may miss a certified spend; payments of that range are then refused until the ledger shows the spend.
- */
+/** Asks the guarantors how far a lock is signed, if the wallet did not create it or another device may have used it. */
 final class OffsetRecovery {
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
-
-    private final Environment environment;
-    private final GuarantorClient guarantors;
-    private final WalletStore store;
-    private final SpendSigner signer;
+    private final WalletState state;
     private final CommitteeSelector committees;
+    private final CommitteePoller poller;
 
-    OffsetRecovery(
-            Environment environment,
-            NetworkDirectory directory,
-            WalletStore store,
-            SpendSigner signer,
-            CommitteeSelector committees) {
-        this.environment = environment;
-        this.guarantors = new GuarantorClient(environment, directory);
-        this.store = store;
-        this.signer = signer;
+    OffsetRecovery(WalletState state, CommitteeSelector committees, CommitteePoller poller) {
+        this.state = state;
         this.committees = committees;
+        this.poller = poller;
     }
 
-    void addOperators(Registry registry) {
-        for (OperatorRecord operator : registry.joinedOperators()) {
-            try {
-                guarantors.addJoinedOperator(operator);
-            } catch (IllegalArgumentException _) {
-                // An operator with a malformed registration counts as unreachable.
-            }
-        }
+    /**
+     * Returns which of the reported offsets to take, where 1 is the highest.
+     *
+     * <p>Fewer than 2k - n liars cannot raise the (2k - n)-th highest. It covers every certified spend while silent and
+     * lying members together are at most n - k. Where 2k - n is 1, the second-highest is taken if the answers allow it.
+     * The rank never exceeds n - k + 1, so that k members are clear of the coins above the offset.
+     *
+     * @param isSpendable whether the wallet already pays from the lock, in which case one liar must not make it skip
+     */
+    static int computeRank(Committee committee, int answerCount, boolean isSpendable) {
+        int spareCount = committee.size() - committee.threshold();
+        int rank = Math.min(Math.max(2, committee.getQuorumOverlap()), spareCount + 1);
+        return isSpendable ? rank : Math.min(rank, answerCount - spareCount);
     }
 
-    /** A lock whose committee has no reachable quorum stays pending until a later call. */
+    /** A new lock whose committee has no reachable quorum stays pending until a later call. */
     CompletableFuture<Void> recoverOffsets() {
-        List<HeldLock> unknown = store.state.locks.values().stream()
-                .filter(held -> !held.offsetKnown)
+        List<HeldLock> locks = state.locks.values().stream()
+                .filter(held -> !held.offsetKnown || (held.offsetSuspect && held.getUnsignedAmount() > 0))
                 .toList();
         List<CompletableFuture<Void>> queries = new ArrayList<>();
-        for (List<HeldLock> locks : InputSelector.groupByCommittee(unknown)) {
-            for (int start = 0; start < locks.size(); start += OffsetRequest.MAX_LOCKS) {
-                queries.add(
-                        queryCommittee(locks.subList(start, Math.min(locks.size(), start + OffsetRequest.MAX_LOCKS))));
-            }
+        for (List<HeldLock> committeeLocks : InputSelector.groupByCommittee(locks)) {
+            committeeLocks.stream()
+                    .gather(Gatherers.windowFixed(OffsetRequest.MAX_LOCKS))
+                    .forEach(chunk -> queries.add(queryCommittee(chunk)));
         }
         return Futures.collect(queries).thenAccept(_ -> {});
     }
 
     private CompletableFuture<Void> queryCommittee(List<HeldLock> locks) {
         Committee committee = committees.getCommittee(locks.getFirst().lock.committeeId());
-        OffsetRequest request = new OffsetRequest(
-                PartitionKey.compute(store.state.networkId, committee.id(), store.state.owner),
-                locks.stream().map(held -> held.id).toList());
-        var replies = committee.operators().stream()
-                .map(operator -> Futures.<CallResult<List<Long>>>capture(
-                        callback -> guarantors.getOffsets(operator, request, TIMEOUT, callback)))
-                .toList();
-        return Futures.collect(replies).thenAccept(results -> {
-            List<List<Long>> reports = results.stream()
-                    .filter(result -> result instanceof CallResult.Success)
-                    .map(CallResult::getOrThrow)
-                    .toList();
-            if (reports.size() >= committee.threshold()) {
-                applyReports(locks, reports);
-            }
-        });
-    }
-
-    private void applyReports(List<HeldLock> locks, List<List<Long>> reports) {
-        for (int index = 0; index < locks.size(); index++) {
-            int lockIndex = index;
-            List<Long> offsets = reports.stream()
-                    .map(report -> report.get(lockIndex))
-                    .sorted(Comparator.reverseOrder())
-                    .toList();
-            HeldLock held = locks.get(index);
-            held.advanceTo(offsets.get(Math.min(1, offsets.size() - 1)));
-            held.offsetKnown = true;
-            trackGaps(held);
-        }
-        store.saveCheckpoint();
-    }
-
-    /** Tracks each unsettled range below the offset as a payment, so that maintenance recovers it if it stays so. */
-    private void trackGaps(HeldLock held) {
-        IntervalSet settled = held.settledRanges;
-        for (int index = 0; index <= settled.getIntervalCount(); index++) {
-            long start = index == 0 ? 0 : settled.getEnd(index - 1);
-            long end = index == settled.getIntervalCount() ? held.nextOffset : settled.getStart(index);
-            if (start < end) {
-                signer.createPayment(
-                        List.of(new Input(held.id, start, end - start)),
-                        new Payee.Account(store.state.owner),
-                        PaymentId.createRandom(0, environment.getRandom()));
-            }
-        }
+        return poller.fetchOffsets(
+                        committee, locks.stream().map(held -> held.id).toList())
+                .thenAccept(reports -> {
+                    for (int index = 0; index < locks.size() && reports.size() >= committee.threshold(); index++) {
+                        int lockIndex = index;
+                        List<Long> offsets = reports.stream()
+                                .map(report -> report.get(lockIndex))
+                                .sorted(Comparator.reverseOrder())
+                                .toList();
+                        HeldLock held = locks.get(index);
+                        held.advanceTo(offsets.get(computeRank(committee, offsets.size(), held.offsetKnown) - 1));
+                        held.offsetKnown = true;
+                        held.offsetSuspect = false;
+                    }
+                });
     }
 }

@@ -21,7 +21,7 @@ record OpenSpend(Spend spend, Kind kind, long releaseTimeMillis) implements Enco
         PAYMENT,
         /** The wallet submits it. */
         TRANSFER,
-        /** Refused now, but an earlier attempt may still settle. Only the ledger can tell. */
+        /** No longer submitted, but an earlier attempt may still settle. Its coins are recovered like a payment's. */
         UNDECIDED_TRANSFER
     }
 
@@ -37,8 +37,12 @@ record OpenSpend(Spend spend, Kind kind, long releaseTimeMillis) implements Enco
         writer.write(spend).writeVarint(KINDS.indexOf(kind)).writeVarint(releaseTimeMillis);
     }
 
-    boolean isTransfer() {
-        return kind != Kind.PAYMENT;
+    boolean isActiveTransfer() {
+        return kind == Kind.TRANSFER;
+    }
+
+    boolean isOverdue(LockSchedule schedule, long timeMillis) {
+        return timeMillis - releaseTimeMillis >= schedule.getRecoveryDelayMillis();
     }
 
     boolean paysOwner() {

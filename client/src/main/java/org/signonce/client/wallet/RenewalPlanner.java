@@ -2,13 +2,12 @@ package org.signonce.client.wallet;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 
 /**
- * Decides which coins move into a new lock: those of locks that near their end, that a committee with more convictions
- * guards, or that are too many for one spend. Moving coins cannot pay until the new lock is confirmed, so each step
+ * Decides which coins move into a new lock: those of locks that near their end, whose committee is retired or
+ * compromised, or that are too many for one spend. Moving coins cannot pay until the new lock is confirmed, so each step
  * leaves at least half of the wallet's funds spendable.
  */
 final class RenewalPlanner {
@@ -24,15 +23,17 @@ final class RenewalPlanner {
         this.committees = committees;
     }
 
-    /** Passes the inputs of each renewal to {@code renewer}, which must advance the locks past them. */
-    void planStep(int targetCommitteeId, long timeMillis, Consumer<List<Input>> renewer) {
+    /** Returns the inputs of each renewal into {@code targetCommitteeId}. It changes no lock. */
+    List<List<Input>> planStep(int targetCommitteeId, long timeMillis) {
         List<HeldLock> moving = new ArrayList<>();
         List<HeldLock> staying = new ArrayList<>();
-        long targetConvictions = committees.countConvictions(targetCommitteeId);
         for (HeldLock held : state.locks.values()) {
-            if (held.isReady() && held.getUnsignedAmount() > 0 && schedule.isSpendable(held.lock, timeMillis)) {
+            if (held.isReady()
+                    && held.getUnsignedAmount() > 0
+                    && schedule.isSpendable(held.lock, timeMillis)
+                    && committees.canCertify(held.lock.committeeId())) {
                 boolean moves = schedule.isDueForRenewal(held.lock, timeMillis)
-                        || committees.countConvictions(held.lock.committeeId()) > targetConvictions;
+                        || committees.shouldMove(held.lock.committeeId(), targetCommitteeId);
                 (moves ? moving : staying).add(held);
             }
         }
@@ -48,20 +49,21 @@ final class RenewalPlanner {
                 .filter(held -> schedule.isLastRenewalStep(held.lock, timeMillis))
                 .toList());
         long budget = Math.max(urgentAmount, isStepInProgress() ? 0 : Math.ceilDiv(totalAmount, 2));
-        for (List<HeldLock> committeeLocks : InputSelector.groupByCommittee(moving)) {
-            List<Input> inputs = InputSelector.takeInputs(committeeLocks, budget);
-            while (!inputs.isEmpty()) {
-                budget -= inputs.stream().mapToLong(Input::amount).sum();
-                renewer.accept(inputs);
-                inputs = InputSelector.takeInputs(committeeLocks, budget);
+        List<List<Input>> renewals = new ArrayList<>();
+        for (List<HeldLock> locks : InputSelector.groupByCommittee(moving)) {
+            for (int start = 0; start < locks.size() && budget > 0; start += Spend.MAX_INPUTS) {
+                List<Input> inputs = InputSelector.takeInputs(locks.subList(start, locks.size()), budget);
+                budget -= InputSelector.sumAmounts(inputs);
+                renewals.add(inputs);
             }
         }
+        return renewals;
     }
 
     /** Counts only the wallet's own new locks, so that a stranger cannot delay a renewal by sending it locks. */
     private boolean isStepInProgress() {
         return state.locks.values().stream().anyMatch(held -> held.proof == null && held.offsetKnown)
-                || state.listTransfers().stream()
+                || state.listActiveTransfers().stream()
                         .anyMatch(open -> open.paysOwner() && open.spend().getPayeeLock() != null);
     }
 }

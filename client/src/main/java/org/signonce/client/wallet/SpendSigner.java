@@ -8,11 +8,15 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 
 /** Creates a wallet's spends. No signature leaves this class before the spend's offsets are durable. */
 final class SpendSigner {
+    private static final Domain RECOVERY_DOMAIN = new Domain("wallet/recovery");
+
     private final Environment environment;
     private final WalletStore store;
     private final SigningKey key;
@@ -33,6 +37,18 @@ final class SpendSigner {
         return createSpend(inputs, payee, PaymentId.createRandom(0, environment.getRandom()), OpenSpend.Kind.TRANSFER);
     }
 
+    /** Logs the spend of {@code range} to the owner's account. */
+    void createRecovery(Input range) {
+        store.appendSpend(new OpenSpend(deriveRecovery(range), OpenSpend.Kind.TRANSFER, estimateTimeMillis()));
+    }
+
+    /** Depends only on the key and {@code range}, so retries, other devices and restores never sign competing ones. */
+    Spend deriveRecovery(Input range) {
+        Hash nonce = store.state.networkId.hash(RECOVERY_DOMAIN, range);
+        return buildSpend(
+                List.of(range), new Payee.Account(store.state.owner), new PaymentId(0, nonce.word0(), nonce.word1()));
+    }
+
     /** Returns the same bytes on every call for a logged spend whose locks the wallet still holds. */
     CompletableFuture<Payment> release(Spend spend) {
         List<ProvenLock> locks = spend.inputs().stream()
@@ -46,10 +62,14 @@ final class SpendSigner {
     }
 
     private Spend createSpend(List<Input> inputs, Payee payee, PaymentId paymentId, OpenSpend.Kind kind) {
-        WalletState state = store.state;
-        int committeeId = state.getLock(inputs.getFirst()).lock.committeeId();
-        Spend spend = new Spend(state.networkId, state.owner, committeeId, inputs, payee, paymentId);
+        Spend spend = buildSpend(inputs, payee, paymentId);
         store.appendSpend(new OpenSpend(spend, kind, estimateTimeMillis()));
         return spend;
+    }
+
+    private Spend buildSpend(List<Input> inputs, Payee payee, PaymentId paymentId) {
+        WalletState state = store.state;
+        int committeeId = state.getLock(inputs.getFirst()).lock.committeeId();
+        return new Spend(state.networkId, state.owner, committeeId, inputs, payee, paymentId);
     }
 }

@@ -15,7 +15,6 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.directory.NetworkDirectory;
 
 /** Submits the spends that no terminal submits. Each synchronization repeats those that are not yet on the ledger. */
 final class TransferSender {
@@ -31,12 +30,11 @@ final class TransferSender {
 
     private record Answer(PaymentOutcome outcome, int attemptIndex) {}
 
-    TransferSender(Environment environment, NetworkDirectory directory, WalletStore store, SpendSigner signer) {
+    TransferSender(Environment environment, GatewayRouter router, WalletStore store, SpendSigner signer) {
         this.environment = environment;
         this.store = store;
         this.signer = signer;
-        this.dispatcher =
-                new PaymentDispatcher(environment, new GatewayRouter(environment, directory, null), HEDGE_DELAY_MILLIS);
+        this.dispatcher = new PaymentDispatcher(environment, router, HEDGE_DELAY_MILLIS);
     }
 
     /**
@@ -79,12 +77,7 @@ final class TransferSender {
         if (outcome.refusal() == null) {
             return outcome;
         }
-        // A transfer to the owner needs no tracking: if it settles after all, a refresh finds its funds.
-        store.state.openSpends.computeIfPresent(
-                spend.paymentId(),
-                (_, open) -> onlyAttempt || open.paysOwner()
-                        ? null
-                        : new OpenSpend(spend, OpenSpend.Kind.UNDECIDED_TRANSFER, open.releaseTimeMillis()));
+        store.state.abandonTransfer(spend);
         store.saveCheckpoint();
         return onlyAttempt ? outcome : PaymentOutcome.PENDING;
     }

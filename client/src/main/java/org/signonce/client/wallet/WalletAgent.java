@@ -1,13 +1,13 @@
 package org.signonce.client.wallet;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.signonce.client.Futures;
 import org.signonce.client.Invoice;
+import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Input;
@@ -42,6 +42,9 @@ public final class WalletAgent {
     private final LedgerReader reader;
     private final LockFunder funder;
     private final OffsetRecovery offsetRecovery;
+    private final RangeRecovery rangeRecovery;
+    private final CommitteeFinder finder;
+    private final SpendCompleter completer;
     private final TransferSender transfers;
     private CompletableFuture<?> lastLedgerTask = CompletableFuture.completedFuture(null);
     private long lastMaintenanceMillis;
@@ -55,10 +58,15 @@ public final class WalletAgent {
         this.state = store.state;
         this.committees = new CommitteeSelector(directory.committees());
         this.signer = new SpendSigner(environment, store, key);
-        this.reader = new LedgerReader(environment, ledger, store, committees);
+        CommitteePoller poller = new CommitteePoller(environment, directory, state, committees);
+        GatewayRouter router = new GatewayRouter(environment, directory, null);
+        this.reader = new LedgerReader(environment, ledger, store, schedule, committees, poller);
         this.funder = new LockFunder(ledger, store, key);
-        this.offsetRecovery = new OffsetRecovery(environment, directory, store, signer, committees);
-        this.transfers = new TransferSender(environment, directory, store, signer);
+        this.offsetRecovery = new OffsetRecovery(state, committees, poller);
+        this.rangeRecovery = new RangeRecovery(store, schedule, signer, reader, committees, poller);
+        this.finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
+        this.completer = new SpendCompleter(environment, router, signer);
+        this.transfers = new TransferSender(environment, router, store, signer);
     }
 
     /** Recovers the wallet from its log, or creates the log, and, if so configured, starts its maintenance. */
@@ -75,11 +83,20 @@ public final class WalletAgent {
         return BalanceCalculator.computeBalance(state, schedule, signer.estimateTimeMillis());
     }
 
-    /** Signs the next unsigned ranges once their offsets are durable. Paying an invoice again returns the same bytes. */
+    /**
+     * Signs the next unsigned ranges once their offsets are durable. Paying an invoice again returns the same bytes while
+     * the wallet tracks the spend, and afterwards fails with {@code PAYMENT_ID_REUSED}.
+     */
     public CompletableFuture<Payment> pay(Invoice invoice) {
         return run(() -> {
             Payee payee = new Payee.Account(invoice.merchant());
             OpenSpend earlier = state.openSpends.get(invoice.paymentId());
+            if (earlier == null && store.hasPaid(invoice.merchant(), invoice.paymentId())) {
+                throw new WalletException(
+                        WalletException.Code.PAYMENT_ID_REUSED,
+                        "paymentId=%s of merchant=%s is already paid; a new payment needs a new invoice"
+                                .formatted(invoice.paymentId(), invoice.merchant()));
+            }
             if (earlier == null) {
                 return signer.release(signer.createPayment(selectInputs(invoice.amount()), payee, invoice.paymentId()));
             }
@@ -99,13 +116,10 @@ public final class WalletAgent {
     public CompletableFuture<Transfer> send(PublicKey recipient, long amount) {
         return run(() -> {
             Arguments.requirePositive("amount", amount);
-            List<Input> inputs = selectInputs(amount);
-            // A receiver accepts the spend only before this limit, which bounds the effect of a fast wall clock.
-            long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis()
-                    - schedule.parameters().acceptMarginMillis();
-            LockTerms terms = createTerms(recipient, Math.min(signer.estimateTimeMillis(), limitMillis));
-            Spend spend = signer.createTransfer(inputs, new Payee.NewLock(terms));
-            return transfers.send(spend, true).thenApply(outcome -> Transfer.of(spend, outcome));
+            return reader.tryReadRegistry()
+                    .thenCompose(_ -> finder.requireCommittee(
+                            recipient, committeeId -> isGuardedBy(selectInputs(amount), committeeId)))
+                    .thenCompose(committeeId -> sendTransfer(recipient, amount, committeeId));
         });
     }
 
@@ -114,8 +128,9 @@ public final class WalletAgent {
         return runLedgerTask(() -> {
             Arguments.requirePositive("amount", amount);
             return readLedger()
-                    .thenCompose(
-                            _ -> funder.fundLock(createTerms(state.owner, store.clock.ledgerTimeMillis()), amount));
+                    .thenCompose(_ -> finder.requireCommittee(state.owner, _ -> false))
+                    .thenCompose(committeeId -> funder.fundLock(
+                            createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()), amount));
         });
     }
 
@@ -127,8 +142,9 @@ public final class WalletAgent {
     /** Refreshes, then recovers unused ranges, renews and moves locks, repeats transfers, reclaims and tops up. */
     public CompletableFuture<Balance> synchronize() {
         return runLedgerTask(() -> readLedger()
-                .thenCompose(_ -> recoverUnusedRanges())
-                .thenCompose(_ -> maintainLocks())
+                .thenCompose(_ -> rangeRecovery.recoverRanges())
+                .thenCompose(reversedSpends -> CompletableFuture.allOf(
+                        sendActiveTransfers(), completer.completeSpends(reversedSpends), maintainLocks()))
                 .thenApply(_ -> getBalance()));
     }
 
@@ -173,84 +189,70 @@ public final class WalletAgent {
                 "amount=%d needs more than %d locks or more than one committee".formatted(amount, Spend.MAX_INPUTS));
     }
 
-    private LockTerms createTerms(PublicKey owner, long timeMillis) {
+    private boolean isGuardedBy(List<Input> inputs, int committeeId) {
+        return state.getLock(inputs.getFirst()).lock.committeeId() == committeeId;
+    }
+
+    private CompletableFuture<Transfer> sendTransfer(PublicKey recipient, long amount, int committeeId) {
+        List<Input> inputs = selectInputs(amount);
+        // A receiver accepts the spend only before this limit, which bounds the effect of a fast wall clock.
+        long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis()
+                - schedule.parameters().acceptMarginMillis();
+        LockTerms terms = createTerms(recipient, committeeId, Math.min(signer.estimateTimeMillis(), limitMillis));
+        Spend spend = signer.createTransfer(inputs, new Payee.NewLock(terms));
+        return transfers.send(spend, true).thenApply(outcome -> Transfer.of(spend, outcome));
+    }
+
+    private LockTerms createTerms(PublicKey owner, int committeeId, long timeMillis) {
         return new LockTerms(
-                owner,
-                committees.selectCommittee(state, config.preferredCommitteeId()),
-                timeMillis + schedule.parameters().lockLifetimeMillis());
+                owner, committeeId, timeMillis + schedule.parameters().lockLifetimeMillis());
     }
 
     private CompletableFuture<Void> readLedger() {
         return funder.resubmitFundings()
-                .thenCompose(_ -> reader.refresh(offsetRecovery::addOperators))
-                .thenCompose(_ -> offsetRecovery.recoverOffsets());
+                .thenCompose(_ -> reader.refresh())
+                .thenCompose(_ -> offsetRecovery.recoverOffsets())
+                .thenRun(() -> {
+                    for (HeldLock held : state.locks.values()) {
+                        held.updateOverdueOffset(store.clock.ledgerTimeMillis(), schedule.getRecoveryDelayMillis());
+                    }
+                    store.saveCheckpoint();
+                });
     }
 
-    private CompletableFuture<?> maintainLocks() {
-        long timeMillis = store.clock.ledgerTimeMillis();
-        LockTerms terms = createTerms(state.owner, timeMillis);
-        new RenewalPlanner(state, schedule, committees)
-                .planStep(
-                        terms.committeeId(),
-                        timeMillis,
-                        inputs -> signer.createTransfer(inputs, new Payee.NewLock(terms)));
-        var sends = state.listActiveTransfers().stream()
+    private CompletableFuture<?> sendActiveTransfers() {
+        return Futures.collect(state.listActiveTransfers().stream()
                 .filter(open -> !state.isConsumed(open.spend()))
                 .map(open -> transfers.send(open.spend(), false))
-                .toList();
+                .toList());
+    }
+
+    /** Without a committee that takes new locks and answers, funds stay where they are until the reclaim. */
+    private CompletableFuture<?> maintainLocks() {
+        long timeMillis = store.clock.ledgerTimeMillis();
         var reclaims = funder.queueReclaims(state.locks.values().stream()
                 .filter(held -> schedule.isDueForRenewal(held.lock, timeMillis))
                 .toList());
+        RenewalPlanner planner = new RenewalPlanner(state, schedule, committees);
+        var moves = finder.findCommittee(
+                        state.owner,
+                        committeeId -> !needsTopUp(getBalance())
+                                && planner.planStep(committeeId, timeMillis).isEmpty())
+                .thenCompose(target -> target.map(committeeId -> createLocks(planner, committeeId, timeMillis))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null)));
+        return CompletableFuture.allOf(reclaims, moves);
+    }
+
+    private CompletableFuture<Void> createLocks(RenewalPlanner planner, int committeeId, long timeMillis) {
+        LockTerms terms = createTerms(state.owner, committeeId, timeMillis);
+        var renewals = planner.planStep(committeeId, timeMillis).stream()
+                .map(inputs -> transfers.send(signer.createTransfer(inputs, new Payee.NewLock(terms)), false))
+                .toList();
         Balance balance = getBalance();
         CompletableFuture<?> topUp = needsTopUp(balance)
                 ? funder.fundLock(terms, balance.account())
                 : CompletableFuture.completedFuture(null);
-        return CompletableFuture.allOf(Futures.collect(sends), reclaims, topUp);
-    }
-
-    /**
-     * Spends to the wallet's account each payment that had time to reach the ledger and did not. A reversed payment is
-     * left to the gateway that completes it, because two spends of one range could split the votes and strand it.
-     */
-    private CompletableFuture<Void> recoverUnusedRanges() {
-        long timeMillis = store.clock.ledgerTimeMillis();
-        List<Spend> overdue = listOverduePayments(timeMillis);
-        return reader.fetchReversedSpends(overdue).thenAccept(reversed -> {
-            for (Spend spend : overdue) {
-                if (reversed.contains(spend)) {
-                    restartRecoveryDelay(spend, timeMillis);
-                } else {
-                    state.removeSpend(spend);
-                    signer.createTransfer(spend.inputs(), new Payee.Account(state.owner));
-                }
-            }
-            store.saveCheckpoint();
-        });
-    }
-
-    /** Returns the unconsumed payments whose recovery delay has passed, and forgets the consumed ones. */
-    private List<Spend> listOverduePayments(long timeMillis) {
-        List<Spend> overdue = new ArrayList<>();
-        for (OpenSpend open : List.copyOf(state.openSpends.values())) {
-            if (open.isTransfer()) {
-                continue;
-            }
-            if (open.releaseTimeMillis() > signer.estimateTimeMillis() + schedule.getRecoveryDelayMillis()) {
-                // The estimate ran ahead of ledger time, through a clock step or a ledger stall.
-                restartRecoveryDelay(open.spend(), timeMillis);
-            } else if (timeMillis - open.releaseTimeMillis() >= schedule.getRecoveryDelayMillis()) {
-                if (state.isConsumed(open.spend())) {
-                    state.removeSpend(open.spend());
-                } else {
-                    overdue.add(open.spend());
-                }
-            }
-        }
-        return overdue;
-    }
-
-    private void restartRecoveryDelay(Spend payment, long timeMillis) {
-        state.openSpends.put(payment.paymentId(), new OpenSpend(payment, OpenSpend.Kind.PAYMENT, timeMillis));
+        return CompletableFuture.allOf(Futures.collect(renewals), topUp);
     }
 
     private void runMaintenance() {
@@ -284,8 +286,7 @@ public final class WalletAgent {
         return balance.pending() > 0
                 || needsTopUp(balance)
                 || !state.listActiveTransfers().isEmpty()
-                || (state.openSpends.values().stream().anyMatch(open -> !open.isTransfer())
-                        && idleMillis >= schedule.getRecoveryDelayMillis())
+                || (balance.unsettled() > 0 && idleMillis >= schedule.getRecoveryDelayMillis())
                 || idleMillis >= schedule.getIdleIntervalMillis();
     }
 

@@ -10,10 +10,12 @@ public final class WalletException extends RuntimeException {
         INSUFFICIENT_FUNDS,
         /** The funds suffice, but not within 8 locks of one committee. Maintenance merges locks. */
         FRAGMENTED_FUNDS,
-        /** The payment ID was already paid with another merchant or amount. */
+        /** The payment ID was already paid: with another merchant or amount, or too long ago to repeat the payment. */
         PAYMENT_ID_REUSED,
         /** The ledger or a gateway refused for good. */
-        REFUSED
+        REFUSED,
+        /** No committee both takes new locks and answers with a quorum. A later attempt may succeed. */
+        NO_COMMITTEE
     }
 
     private final Code code;

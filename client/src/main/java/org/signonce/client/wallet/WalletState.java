@@ -2,25 +2,31 @@ package org.signonce.client.wallet;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** Everything that a wallet stores, except its key and its clock. */
 final class WalletState implements Encodable {
-    /** Bounds the tracked spends. The reclaim returns the range of an older one that was never settled. */
+    private static final Domain INVOICE_DOMAIN = new Domain("wallet/paid-invoice");
+
+    /** Bounds the tracked spends. The unsettled coins of an older one are recovered as a gap of their lock. */
     private static final int MAX_OPEN_SPENDS = 100_000;
 
     final NetworkId networkId;
@@ -31,22 +37,41 @@ final class WalletState implements Encodable {
     /** The funding operations without a ledger decision, by ID. */
     final Map<Hash, SignedOperation> fundings = new LinkedHashMap<>();
 
+    /** The digests of the signed invoices that are not in the archive yet. */
+    final Set<Long> recentInvoices = new LinkedHashSet<>();
+
+    long archivedInvoiceCount;
     long accountBalance;
+    long reservedAmount;
+
+    /** What the ledger has decided to credit to the account, and {@link #accountBalance} does not include yet. */
+    long incomingAmount;
+
+    List<WaitingRange> waitingRanges = List.of();
 
     WalletState(NetworkId networkId, PublicKey owner) {
         this.networkId = networkId;
         this.owner = owner;
     }
 
-    static WalletState readFrom(ByteReader reader) {
+    static WalletState readFrom(ByteReader reader, int version) {
         WalletState state = new WalletState(new NetworkId(Hash.readFrom(reader)), PublicKey.readFrom(reader));
-        reader.readList("lock count", Integer.MAX_VALUE, HeldLock::readFrom)
+        reader.readList("lock count", Integer.MAX_VALUE, input -> HeldLock.readFrom(input, version))
                 .forEach(held -> state.locks.put(held.id, held));
         reader.readList("spend count", Integer.MAX_VALUE, OpenSpend::readFrom)
                 .forEach(open -> state.openSpends.put(open.spend().paymentId(), open));
         reader.readList("funding count", Integer.MAX_VALUE, SignedOperation::readFrom)
                 .forEach(funding -> state.fundings.put(funding.id(), funding));
         state.accountBalance = reader.readVarint();
+        if (version >= 2) {
+            state.reservedAmount = reader.readVarint();
+            state.incomingAmount = reader.readVarint();
+            state.waitingRanges = reader.readList("waiting range count", Integer.MAX_VALUE, WaitingRange::readFrom);
+            state.archivedInvoiceCount = reader.readVarint();
+            state.recentInvoices.addAll(reader.readList("invoice count", Integer.MAX_VALUE, ByteReader::readLong));
+        } else {
+            state.openSpends.values().forEach(state::addInvoice);
+        }
         return state;
     }
 
@@ -54,7 +79,11 @@ final class WalletState implements Encodable {
     public void writeTo(ByteWriter writer) {
         writer.write(networkId).write(owner).writeList(new ArrayList<>(locks.values()));
         writer.writeList(new ArrayList<>(openSpends.values())).writeList(new ArrayList<>(fundings.values()));
-        writer.writeVarint(accountBalance);
+        writer.writeVarint(accountBalance)
+                .writeVarint(reservedAmount)
+                .writeVarint(incomingAmount)
+                .writeList(waitingRanges);
+        writer.writeVarint(archivedInvoiceCount).writeList(new ArrayList<>(recentInvoices), ByteWriter::writeLong);
     }
 
     HeldLock addLock(Lock lock, boolean offsetKnown) {
@@ -70,9 +99,10 @@ final class WalletState implements Encodable {
     void addSpend(OpenSpend open) {
         open.spend().inputs().forEach(input -> getLock(input).advanceTo(input.end()));
         openSpends.put(open.spend().paymentId(), open);
+        addInvoice(open);
         if (openSpends.size() > MAX_OPEN_SPENDS) {
             openSpends.values().stream()
-                    .filter(oldest -> !oldest.isTransfer())
+                    .filter(oldest -> !oldest.isActiveTransfer())
                     .findFirst()
                     .ifPresent(oldest -> removeSpend(oldest.spend()));
         }
@@ -82,15 +112,48 @@ final class WalletState implements Encodable {
         openSpends.remove(spend.paymentId());
     }
 
-    List<OpenSpend> listTransfers() {
-        return openSpends.values().stream().filter(OpenSpend::isTransfer).toList();
+    /** Stops submitting a transfer. A recovery spend is forgotten, because the next probe derives it again. */
+    void abandonTransfer(Spend spend) {
+        boolean isRecovery = spend.payee().equals(new Payee.Account(owner));
+        openSpends.computeIfPresent(
+                spend.paymentId(),
+                (_, open) -> isRecovery
+                        ? null
+                        : new OpenSpend(spend, OpenSpend.Kind.UNDECIDED_TRANSFER, open.releaseTimeMillis()));
+    }
+
+    /** Leaves out the amount, so that a payment ID is paid once whatever the amount. */
+    long computeInvoiceDigest(PublicKey merchant, PaymentId paymentId) {
+        return networkId
+                .hash(
+                        INVOICE_DOMAIN,
+                        new ByteWriter().write(owner).write(merchant).write(paymentId))
+                .word0();
+    }
+
+    private void addInvoice(OpenSpend open) {
+        if (open.kind() == OpenSpend.Kind.PAYMENT) {
+            recentInvoices.add(computeInvoiceDigest(
+                    open.spend().payee().key(), open.spend().paymentId()));
+        }
     }
 
     /** Returns the transfers that the wallet still submits. */
     List<OpenSpend> listActiveTransfers() {
-        return openSpends.values().stream()
-                .filter(open -> open.kind() == OpenSpend.Kind.TRANSFER)
+        return openSpends.values().stream().filter(OpenSpend::isActiveTransfer).toList();
+    }
+
+    /** Returns the inputs of {@code spend} whose locks are not closed. */
+    List<Input> listHeldInputs(Spend spend) {
+        return spend.inputs().stream()
+                .filter(input -> locks.containsKey(input.lockId()))
                 .toList();
+    }
+
+    /** Returns whether every coin of the spend is consumed or in a closed lock. */
+    boolean isFullyConsumed(Spend spend) {
+        return listHeldInputs(spend).stream()
+                .allMatch(input -> getLock(input).settledRanges.contains(input.offset(), input.end()));
     }
 
     boolean holdsLocks(Spend spend) {

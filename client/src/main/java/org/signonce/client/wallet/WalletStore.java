@@ -5,58 +5,88 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
-/** A wallet's log: checkpoints of the whole state, each followed by one small record per signed spend. */
+/**
+ * A wallet's log: checkpoints of the whole state, each followed by one small record per signed spend. The digests of
+ * older invoices are in a snapshot, so that checkpoints stay small.
+ */
 final class WalletStore {
     private static final String LOG_NAME = "wallet";
-    private static final int VERSION = 1;
+    private static final String ARCHIVE_NAME = "paid-invoices";
+
+    /** Version 2 extends the checkpoint. Records of version 1 are still read. */
+    private static final int VERSION = 2;
+
     private static final int MAX_SPENDS_PER_CHECKPOINT = 10_000;
+    private static final int MAX_RECENT_INVOICES = 1_024;
 
     final WalletState state;
     LedgerClock clock;
 
+    private final Storage storage;
     private final RecordLog log;
+    private final InvoiceArchive archive;
     private byte[] savedState = new byte[0];
     private int spendsSinceCheckpoint;
 
+    private record LogRecord(int version, ByteReader body) {}
+
     WalletStore(Environment environment, NetworkParameters parameters, PublicKey owner) {
-        Storage storage = environment.getStorage();
+        storage = environment.getStorage();
         log = storage.listLogs().contains(LOG_NAME) ? storage.openLog(LOG_NAME) : storage.createLog(LOG_NAME);
-        List<ByteReader> records = readFromLastCheckpoint(parameters);
+        archive = storage.readSnapshot(ARCHIVE_NAME)
+                .map(bytes -> new ByteReader(parameters.networkId(), bytes).readFully(InvoiceArchive::readFrom))
+                .orElseGet(InvoiceArchive::new);
+        List<LogRecord> records = readFromLastCheckpoint(parameters);
         if (records.isEmpty()) {
             state = new WalletState(parameters.networkId(), owner);
             clock = new LedgerClock(parameters.genesisTimeMillis(), environment.getWallMillis());
             return;
         }
-        ByteReader checkpoint = records.removeFirst();
-        clock = LedgerClock.readFrom(checkpoint);
-        state = checkpoint.readFully(WalletState::readFrom);
+        LogRecord checkpoint = records.removeFirst();
+        clock = LedgerClock.readFrom(checkpoint.body());
+        state = checkpoint.body().readFully(reader -> WalletState.readFrom(reader, checkpoint.version()));
         if (!state.networkId.equals(parameters.networkId()) || !state.owner.equals(owner)) {
             throw new IllegalArgumentException("the wallet log has networkId=%s and owner=%s, expected %s and %s"
                     .formatted(state.networkId, state.owner, parameters.networkId(), owner));
         }
+        if (archive.getAddedCount() < state.archivedInvoiceCount) {
+            throw new CorruptDataException("snapshot %s has %d invoices, expected at least %d"
+                    .formatted(ARCHIVE_NAME, archive.getAddedCount(), state.archivedInvoiceCount));
+        }
         savedState = state.encode();
-        records.forEach(record -> state.addSpend(record.readFully(OpenSpend::readFrom)));
+        records.forEach(record -> state.addSpend(record.body().readFully(OpenSpend::readFrom)));
         spendsSinceCheckpoint = records.size();
     }
 
-    private List<ByteReader> readFromLastCheckpoint(NetworkParameters parameters) {
-        List<ByteReader> records = new ArrayList<>();
+    private List<LogRecord> readFromLastCheckpoint(NetworkParameters parameters) {
+        List<LogRecord> records = new ArrayList<>();
         log.replay(log.getStartPosition(), entry -> {
             ByteReader reader = new ByteReader(parameters.networkId(), entry.payload());
-            reader.expectVersion("wallet record", VERSION);
+            int version = reader.readByte();
+            if (version < 1 || version > VERSION) {
+                throw new DecodeException("wallet record version=%d is not in [1, %d]".formatted(version, VERSION));
+            }
             if (reader.readBoolean()) {
                 records.clear();
             }
-            records.add(reader);
+            records.add(new LogRecord(version, reader));
         });
         return records;
+    }
+
+    boolean hasPaid(PublicKey merchant, PaymentId paymentId) {
+        long digest = state.computeInvoiceDigest(merchant, paymentId);
+        return state.recentInvoices.contains(digest) || archive.contains(digest);
     }
 
     /** Applies a spend whose locks are all in the last checkpoint. Its signature must wait for {@link #awaitDurable}. */
@@ -72,6 +102,9 @@ final class WalletStore {
 
     /** Logs the state if it has changed. Every other change is followed by this call before the event loop turn ends. */
     void saveCheckpoint() {
+        if (state.recentInvoices.size() >= MAX_RECENT_INVOICES) {
+            archiveInvoices();
+        }
         byte[] encodedState = state.encode();
         if (!Arrays.equals(encodedState, savedState)) {
             savedState = encodedState;
@@ -86,6 +119,14 @@ final class WalletStore {
         CompletableFuture<Void> durable = new CompletableFuture<>();
         log.awaitDurable(() -> durable.complete(null));
         return durable;
+    }
+
+    /** The archive is durable before a checkpoint omits its digests. */
+    private void archiveInvoices() {
+        archive.addAll(state.recentInvoices);
+        storage.writeSnapshotBlocking(ARCHIVE_NAME, archive.encode());
+        state.archivedInvoiceCount = archive.getAddedCount();
+        state.recentInvoices.clear();
     }
 
     private static ByteWriter beginRecord(boolean checkpoint) {

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.signonce.client.Futures;
 import org.signonce.client.Invoice;
+import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
@@ -84,6 +86,27 @@ final class Shop {
             return balance;
         }
 
+        /** Returns the sum of the balance's amounts. */
+        long getTotalFunds() {
+            Balance balance = wallet.getBalance();
+            return balance.spendable()
+                    + balance.pending()
+                    + balance.unsettled()
+                    + balance.awaitingReclaim()
+                    + balance.account()
+                    + balance.reserved();
+        }
+
+        /** Synchronizes after each batch, and checks each time that the amounts sum to {@code expectedTotal}. */
+        Balance synchronizeRepeatedly(int batchCount, long expectedTotal) {
+            for (int count = 0; count < batchCount; count++) {
+                runBatches(1);
+                Balance balance = await(wallet.synchronize());
+                assertThat(getTotalFunds()).as("the total of %s", balance).isEqualTo(expectedTotal);
+            }
+            return wallet.getBalance();
+        }
+
         /** Signs a payment that no terminal will ever submit. */
         Payment signUnusedPayment(long amount) {
             return await(wallet.pay(beginTap(amount).getInvoice()));
@@ -129,6 +152,37 @@ final class Shop {
                 .issueTerminalCredential(merchantKey.getPublicKey(), 1);
         terminalMachine = simulation.addClientMachine("terminal");
         restartTerminalAfterPowerLoss();
+    }
+
+    static Shop createWithCommittees(long seed, int threshold, int size, int committeeCount, int confirmationDepth) {
+        return new Shop(
+                seed,
+                new Scenario(
+                        new Scenario.Operators(threshold, size, committeeCount, 0, Scenario.Behaviour.HONEST),
+                        new Scenario.Settings(
+                                1,
+                                2,
+                                confirmationDepth,
+                                LONG_LIFETIME_MILLIS,
+                                Scenario.ACCEPT_MARGIN_MILLIS,
+                                false,
+                                true),
+                        List.of(),
+                        1));
+    }
+
+    /** Has exactly these operators record {@code payment}, as after a tap whose other requests were lost. */
+    void recordAt(Payment payment, int... operatorIndexes) {
+        GuarantorClient client = new GuarantorClient(
+                simulation
+                        .addClientMachine("receiver-" + simulation.getMachines().size())
+                        .boot(),
+                testbed.directory);
+        for (int index : operatorIndexes) {
+            List<VoteOutcome> outcomes = simulation.await(callback -> client.requestVotes(
+                    testbed.operatorKeys.get(index).getPublicKey(), List.of(payment), Duration.ofSeconds(3), callback));
+            assertThat(outcomes).singleElement().isInstanceOf(VoteOutcome.Voted.class);
+        }
     }
 
     Device createWallet(WalletConfig config) {

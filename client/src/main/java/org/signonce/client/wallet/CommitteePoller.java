@@ -1,0 +1,150 @@
+package org.signonce.client.wallet;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.signonce.client.Futures;
+import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.api.guarantor.OffsetRequest;
+import org.signonce.protocol.api.guarantor.RecordPage;
+import org.signonce.protocol.api.guarantor.RecordQuery;
+import org.signonce.protocol.api.guarantor.RecordedRange;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.MethodSupport;
+
+/** Sends a wallet's read-only questions to all unconvicted members of a committee. */
+final class CommitteePoller {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** How long the other members may take once k have answered. */
+    private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
+
+    private final Environment environment;
+    private final GuarantorClient guarantors;
+    private final WalletState state;
+    private final CommitteeSelector committees;
+
+    CommitteePoller(
+            Environment environment, NetworkDirectory directory, WalletState state, CommitteeSelector committees) {
+        this.environment = environment;
+        this.guarantors = new GuarantorClient(environment, directory);
+        this.state = state;
+        this.committees = committees;
+    }
+
+    void addOperators(Registry registry) {
+        for (OperatorRecord operator : registry.joinedOperators()) {
+            try {
+                guarantors.addJoinedOperator(operator);
+            } catch (IllegalArgumentException _) {
+                // An operator with a malformed registration counts as unreachable.
+            }
+        }
+    }
+
+    /** Returns whether k members serve the shard of {@code owner}. */
+    CompletableFuture<Boolean> checkQuorum(Committee committee, PublicKey owner) {
+        long partitionKey = PartitionKey.compute(state.networkId, committee.id(), owner);
+        return askMembers(committee, Duration.ZERO, operator -> askOffsets(operator, partitionKey, List.of()))
+                .thenApply(results -> listValues(results).size() >= committee.threshold());
+    }
+
+    /** Returns the offsets of {@code lockIds} from each member that answers. */
+    CompletableFuture<List<List<Long>>> fetchOffsets(Committee committee, List<Hash> lockIds) {
+        long partitionKey = PartitionKey.compute(state.networkId, committee.id(), state.owner);
+        return askMembers(committee, GRACE_PERIOD, operator -> askOffsets(operator, partitionKey, lockIds))
+                .thenApply(CommitteePoller::listValues);
+    }
+
+    /** Returns one probe for each of {@code ranges}. */
+    CompletableFuture<List<RangeProbe>> probeRanges(Committee committee, List<Input> ranges) {
+        return Futures.collect(ranges.stream()
+                        .gather(Gatherers.windowFixed(RecordQuery.MAX_RANGES))
+                        .map(chunk -> probeChunk(committee, chunk))
+                        .toList())
+                .thenApply(chunks -> chunks.stream().flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<List<RangeProbe>> probeChunk(Committee committee, List<Input> ranges) {
+        RecordQuery query = new RecordQuery(PartitionKey.compute(state.networkId, committee.id(), state.owner), ranges);
+        return askMembers(committee, GRACE_PERIOD, operator -> askRecords(operator, query))
+                .thenApply(results -> IntStream.range(0, ranges.size())
+                        .mapToObj(index -> new RangeProbe(
+                                committee,
+                                ranges.get(index),
+                                results.stream()
+                                        .map(result -> result.map(answers -> answers.get(index))
+                                                .orElse(RangeProbe.Answer.SILENT))
+                                        .toList()))
+                        .toList());
+    }
+
+    /** An operator of the first release reports only offsets, which show that a range is clear if it lies above. */
+    private CompletableFuture<CallResult<List<RangeProbe.Answer>>> askRecords(PublicKey operator, RecordQuery query) {
+        return Futures.<CallResult<List<RecordPage>>>capture(
+                        callback -> guarantors.getRecords(operator, query, TIMEOUT, callback))
+                .thenCompose(result -> {
+                    if (!MethodSupport.isUnknownMethod(result)) {
+                        return CompletableFuture.completedFuture(result.map(pages ->
+                                pages.stream().map(CommitteePoller::convertPage).toList()));
+                    }
+                    List<Hash> lockIds =
+                            query.ranges().stream().map(Input::lockId).toList();
+                    return askOffsets(operator, query.partitionKey(), lockIds)
+                            .thenApply(fallback -> fallback.map(offsets -> offsets.stream()
+                                    .map(RangeProbe.Answer::ofOffset)
+                                    .toList()));
+                });
+    }
+
+    private static RangeProbe.Answer convertPage(RecordPage page) {
+        List<RecordedRange> records = page.records();
+        return new RangeProbe.Answer(
+                records, 0, page.hasMore() ? records.getLast().end() : Long.MAX_VALUE);
+    }
+
+    private CompletableFuture<CallResult<List<Long>>> askOffsets(
+            PublicKey operator, long partitionKey, List<Hash> lockIds) {
+        return Futures.capture(callback ->
+                guarantors.getOffsets(operator, new OffsetRequest(partitionKey, lockIds), TIMEOUT, callback));
+    }
+
+    /** Completes when every member has answered or failed, or {@code gracePeriod} after k have answered. */
+    private <R> CompletableFuture<List<Optional<R>>> askMembers(
+            Committee committee, Duration gracePeriod, Function<PublicKey, CompletableFuture<CallResult<R>>> question) {
+        List<Optional<R>> results = new ArrayList<>();
+        List<CompletableFuture<Void>> calls = new ArrayList<>();
+        CompletableFuture<Void> gracePeriodEnd = new CompletableFuture<>();
+        for (PublicKey operator : committees.listUnconvictedOperators(committee)) {
+            int index = results.size();
+            results.add(Optional.empty());
+            calls.add(question.apply(operator).thenAccept(result -> {
+                if (result instanceof CallResult.Success<R>(R value)) {
+                    results.set(index, Optional.of(value));
+                    if (listValues(results).size() == committee.threshold()) {
+                        environment.schedule(gracePeriod, () -> gracePeriodEnd.complete(null));
+                    }
+                }
+            }));
+        }
+        return CompletableFuture.anyOf(Futures.collect(calls), gracePeriodEnd).thenApply(_ -> List.copyOf(results));
+    }
+
+    private static <R> List<R> listValues(List<Optional<R>> results) {
+        return results.stream().flatMap(Optional::stream).toList();
+    }
+}

@@ -1,0 +1,127 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.Futures;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.simulator.network.Testbed;
+
+/** The choice between two 5-of-7 committees: operators 0 to 6, and operators 1 to 7. */
+class WalletCommitteeTest {
+    private static final WalletConfig PREFERS_FIRST = Shop.MANUAL.withPreferredCommitteeId(0);
+
+    private final Shop shop = Shop.createWithCommittees(1, 5, 7, 2, 1);
+
+    @Test
+    void fundsOnlyACommitteeThatAnswersWithAQuorum() {
+        Shop.Device device = shop.createWallet(PREFERS_FIRST);
+        List<String> down = List.of("operator-0", "operator-1", "operator-2");
+        shop.simulation
+                .getNetwork()
+                .dropMessages(message -> down.contains(message.destination().organization()));
+
+        assertThat(device.fundLocks(1_000).payAccepted(10).spend().committeeId())
+                .isEqualTo(1);
+
+        shop.isolate("operator-3");
+        shop.ledger.issueFunds(device.key.getPublicKey(), 500);
+        assertThatThrownBy(() -> shop.await(device.wallet.fund(500)))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.NO_COMMITTEE);
+        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(500);
+    }
+
+    @Test
+    void sendsIntoAnotherCommitteeAndLeavesItsOwnOnceThatIsRetired() {
+        Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);
+        Shop.Device recipient = shop.createWallet(Shop.MANUAL);
+        retireCommittee(0);
+
+        shop.await(device.wallet.send(recipient.key.getPublicKey(), 400));
+        recipient.awaitBalance(balance -> balance.spendable() == 400, Duration.ofSeconds(5));
+        device.synchronizeRepeatedly(8, 600);
+
+        assertThat(listCommitteeIds(recipient)).containsOnly(1);
+        assertThat(listCommitteeIds(device)).containsOnly(1);
+    }
+
+    @Test
+    void staysInARetiredCommitteeWhileNoOtherAnswers() {
+        Shop.Device device =
+                shop.createWallet(Shop.MANUAL.withPreferredCommitteeId(1)).fundLocks(1_000);
+        retireCommittee(1);
+        shop.isolate("operator-0", "operator-1", "operator-2");
+
+        assertThat(device.synchronizeRepeatedly(3, 1_000).spendable()).isEqualTo(1_000);
+        assertThat(device.payAccepted(1_000).spend().committeeId()).isEqualTo(1);
+    }
+
+    @Test
+    void avoidsACommitteeWithOneConvictionAndLeavesItAtTwo() {
+        Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);
+
+        convictOperator(0);
+        device.synchronizeRepeatedly(5, 1_000);
+        assertThat(listCommitteeIds(device)).containsOnly(0);
+        assertThat(listCommitteeIds(shop.createWallet(PREFERS_FIRST).fundLocks(10)))
+                .containsOnly(1);
+
+        convictOperator(1);
+        device.synchronizeRepeatedly(8, 1_000);
+        assertThat(listCommitteeIds(device)).containsOnly(1);
+    }
+
+    private void retireCommittee(int committeeId) {
+        shop.ledger.submitOperation(new Operation.RetireCommittee(committeeId), shop.testbed.issuerKey);
+        shop.runBatches(2);
+    }
+
+    private void convictOperator(int operatorIndex) {
+        Testbed testbed = shop.testbed;
+        List<Input> inputs = List.of(new Input(Hash.createRandom(testbed.random), 0, 1));
+        PublicKey owner = shop.credential.merchant();
+        List<Spend> spends = Stream.generate(() -> new Spend(
+                        testbed.networkId,
+                        owner,
+                        0,
+                        inputs,
+                        new Payee.Account(owner),
+                        PaymentId.createRandom(0, testbed.random)))
+                .limit(2)
+                .toList();
+        List<Vote> votes = spends.stream()
+                .map(spend -> Vote.sign(testbed.networkId, spend.id(), testbed.operatorKeys.get(operatorIndex)))
+                .toList();
+        Evidence evidence = new Evidence(spends.get(0), votes.get(0), spends.get(1), votes.get(1));
+        LedgerClient ledger = new LedgerClient(
+                shop.simulation.addClientMachine("accuser-" + operatorIndex).boot(), testbed.directory);
+        Decision decision = shop.await(Futures.<Decision>call(callback -> ledger.submitEvidence(evidence, callback)));
+        assertThat(decision.outcome()).isEqualTo(Outcome.APPLIED);
+        shop.runBatches(2);
+    }
+
+    private static List<Integer> listCommitteeIds(Shop.Device device) {
+        return device.wallet.getBalance().locks().stream()
+                .map(Balance.LockSummary::committeeId)
+                .toList();
+    }
+}

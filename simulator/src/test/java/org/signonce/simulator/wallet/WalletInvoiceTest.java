@@ -1,0 +1,69 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.Futures;
+import org.signonce.client.Invoice;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
+import org.signonce.runtime.storage.CorruptDataException;
+
+/** An invoice is paid once, however long ago its spend was forgotten. */
+class WalletInvoiceTest {
+    private final Shop shop = new Shop(1);
+    private final Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(100_000);
+
+    @Test
+    void refusesASettledInvoiceAfterPruningAndARestartWhateverItsAmount() {
+        Tap tap = shop.beginTap(280);
+        Invoice invoice = tap.getInvoice();
+        Payment payment = shop.await(device.wallet.pay(invoice));
+        assertThat(shop.submit(tap, payment).isAccepted()).isTrue();
+        device.synchronizeRepeatedly(3, 99_720);
+        assertThat(shop.await(device.wallet.pay(invoice)).encode()).isEqualTo(payment.encode());
+
+        device.synchronizeRepeatedly(12, 99_720);
+        assertRefused(invoice);
+        device.restartAfterPowerLoss();
+        assertRefused(invoice);
+        assertRefused(new Invoice(invoice.merchant(), 281, invoice.paymentId()));
+        assertThat(device.wallet.getBalance().spendable()).isEqualTo(99_720);
+
+        Invoice ofAnotherMerchant = new Invoice(shop.testbed.issuerKey.getPublicKey(), 280, invoice.paymentId());
+        assertThat(shop.await(device.wallet.pay(ofAnotherMerchant)).id()).isNotEqualTo(payment.id());
+    }
+
+    @Test
+    void refusesArchivedInvoicesAndDoesNotOpenWithoutTheArchive() {
+        List<Invoice> invoices = Stream.generate(() ->
+                        new Invoice(shop.credential.merchant(), 1, PaymentId.createRandom(1, shop.testbed.random)))
+                .limit(1_100)
+                .toList();
+        shop.await(Futures.collect(invoices.stream().map(device.wallet::pay).toList()));
+        shop.runBatches(12);
+        shop.await(device.wallet.synchronize());
+        device.awaitBalance(balance -> balance.account() == 1_100, Duration.ofSeconds(10));
+        shop.await(device.wallet.awaitDurable());
+
+        device.restartAfterPowerLoss();
+        invoices.forEach(this::assertRefused);
+
+        device.machine.losePower();
+        shop.simulation.awaitCompletion(
+                onDurable -> device.machine.boot().getStorage().deleteSnapshot("paid-invoices", onDurable));
+        assertThatThrownBy(device::restartAfterPowerLoss).isInstanceOf(CorruptDataException.class);
+    }
+
+    private void assertRefused(Invoice invoice) {
+        assertThatThrownBy(() -> shop.await(device.wallet.pay(invoice)))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.PAYMENT_ID_REUSED);
+    }
+}

@@ -1,0 +1,226 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.WaitingRange;
+import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Payment;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+
+/** Coins that were signed and did not settle: after a failed tap, a restore, or a conflict between two devices. */
+class WalletRecoveryTest {
+    /** A spend to the owner would get four votes and leave the tap three, so neither could settle. */
+    @Test
+    void waitsForTheReversalOfATapThatThreeOfSevenOperatorsHold() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.simulation.getNetwork().isolate(List.of(shop.terminalMachine.getEndpoint()));
+        Payment payment = failTap(shop, device, 700);
+        shop.recordAt(payment, 0, 1, 2);
+
+        Balance waiting = device.synchronizeRepeatedly(15, 1_000);
+        assertThat(waiting.unsettled()).isEqualTo(700);
+        assertThat(waiting.waitingRanges())
+                .containsExactly(
+                        new WaitingRange(payment.spend().inputs().getFirst(), WaitingRange.Reason.HELD_BY_OPERATORS));
+
+        shop.simulation.getNetwork().heal();
+        assertThat(device.synchronizeRepeatedly(15, 1_000))
+                .extracting("account", "waitingRanges")
+                .containsExactly(700L, List.of());
+    }
+
+    @Test
+    void signsNoRecoveryUntilFiveOperatorsAreClear() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.recordAt(device.signUnusedPayment(700), 0);
+        shop.isolate("operator-5", "operator-6");
+
+        Balance waiting = device.synchronizeRepeatedly(12, 1_000);
+        assertThat(waiting.pending()).isZero();
+        assertThat(waiting.waitingRanges())
+                .extracting(WaitingRange::reason)
+                .containsExactly(WaitingRange.Reason.NO_QUORUM);
+
+        shop.simulation.getNetwork().heal();
+        assertThat(device.synchronizeRepeatedly(10, 1_000).account()).isEqualTo(700);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 5", "5, 7"})
+    void recoversEveryGapAfterARestore(int threshold, int size) {
+        Shop shop = Shop.createWithCommittees(1, threshold, size, 1, 1);
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(10_000);
+        shop.recordAt(lost.signUnusedPayment(100), 0, 1);
+        shop.recordAt(lost.signUnusedPayment(100), 2);
+        lost.signUnusedPayment(5_000);
+        lost.payAccepted(300);
+        lost.machine.losePower();
+
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+        assertThat(restored.synchronizeRepeatedly(15, 9_700))
+                .extracting("spendable", "account")
+                .containsExactly(4_500L, 5_200L);
+    }
+
+    /** The recovery spend is derived from its range, so the restored wallet repeats the one that four operators hold. */
+    @Test
+    void restoredWalletFinishesTheRecoveryOfTheLostOne() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        lost.signUnusedPayment(700);
+        shop.runBatches(12);
+        List<String> cutOff = List.of("operator-4", "operator-5", "operator-6");
+        Cancellable voteLoss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.source().organization().equals("acquirer")
+                        && cutOff.contains(message.destination().organization()));
+        assertThat(shop.await(lost.wallet.synchronize()).pending()).isEqualTo(700);
+        lost.machine.losePower();
+        shop.runBatches(10);
+        voteLoss.cancel();
+
+        assertThat(shop.restoreWallet(lost.key, Shop.MANUAL).synchronizeRepeatedly(20, 1_000))
+                .extracting("spendable", "account")
+                .containsExactly(300L, 700L);
+    }
+
+    /** Two operators hold a spend of almost the whole lock, which is what two liars would report. */
+    @Test
+    void restoreTakesTheThirdHighestOffsetOfSeven() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.recordAt(lost.signUnusedPayment(100), 0, 1, 2, 3, 4);
+        shop.recordAt(lost.signUnusedPayment(899), 0, 1);
+        shop.isolate("operator-3", "operator-4");
+
+        assertThat(shop.await(shop.restoreWallet(lost.key, Shop.MANUAL).wallet.refresh()))
+                .extracting("spendable", "unsettled")
+                .containsExactly(900L, 100L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 5", "5, 7"})
+    void secondDeviceRecoversTheCoinsOutsideTheOverlap(int threshold, int size) {
+        Shop shop = Shop.createWithCommittees(1, threshold, size, 1, 1);
+        Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
+        shop.await(second.wallet.refresh());
+        first.payAccepted(100);
+        failTap(shop, second, 800);
+        second.payAccepted(50);
+
+        assertThat(second.synchronizeRepeatedly(1, 850))
+                .extracting("spendable", "unsettled")
+                .containsExactly(150L, 700L);
+        assertThat(second.synchronizeRepeatedly(14, 850))
+                .extracting("spendable", "account")
+                .containsExactly(150L, 700L);
+        assertThat(first.synchronizeRepeatedly(1, 850).spendable()).isEqualTo(150);
+    }
+
+    /** The spends before the rollback have not reached the ledger, so only the guarantors know the offset. */
+    @Test
+    void walletWithARolledBackDiskResynchronizesItsOffsetAfterAConflict() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.await(device.wallet.awaitDurable());
+        SimulatedDisk backup = device.machine.getDisk().copyDurable();
+        shop.recordAt(device.signUnusedPayment(300), 0, 1, 2, 3, 4);
+        device.machine.losePower();
+        device.machine.replaceDisk(backup);
+        device.restartAfterPowerLoss();
+
+        failTap(shop, device, 100);
+        assertThat(device.synchronizeRepeatedly(1, 1_000).spendable()).isEqualTo(700);
+        device.payAccepted(700);
+    }
+
+    @Test
+    void onlyTheOverlapOfASplitRaceAwaitsTheReclaim() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
+        Shop.Device third = shop.restoreWallet(first.key, Shop.MANUAL);
+        shop.await(second.wallet.refresh());
+        shop.await(third.wallet.refresh());
+        shop.recordAt(first.signUnusedPayment(100), 0, 1, 2);
+        shop.recordAt(third.signUnusedPayment(100), 3, 4);
+        shop.recordAt(second.signUnusedPayment(800), 5, 6);
+
+        Balance balance = second.synchronizeRepeatedly(15, 1_000);
+        assertThat(balance)
+                .extracting("spendable", "account", "awaitingReclaim")
+                .containsExactly(200L, 700L, 100L);
+        assertThat(balance.waitingRanges())
+                .extracting(WaitingRange::reason)
+                .containsExactly(WaitingRange.Reason.CONFLICT);
+    }
+
+    @Test
+    void refusedTransferReturnsItsCoinsOutsideTheOverlap() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
+        shop.await(second.wallet.refresh());
+        first.payAccepted(100);
+
+        assertThatThrownBy(() -> shop.await(second.wallet.send(shop.credential.merchant(), 800)))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.REFUSED);
+        assertThat(second.synchronizeRepeatedly(15, 900).account()).isEqualTo(700);
+    }
+
+    @Test
+    void countsARecoveredRangeOnceUntilItIsConfirmed() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 4);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        device.signUnusedPayment(700);
+
+        assertThat(device.synchronizeRepeatedly(20, 1_000).account()).isEqualTo(700);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 5", "5, 7"})
+    void completesAVoidedTapThatEveryGatewayHasLost(int threshold, int size) {
+        Shop shop = Shop.createWithCommittees(1, threshold, size, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        List<SimulatedMachine> gateways = shop.testbed.directory.gatewayGroups().getFirst().members().stream()
+                .map(shop.testbed::getMachine)
+                .toList();
+        List<SimulatedDisk> backups = gateways.stream()
+                .map(machine -> machine.getDisk().copyDurable())
+                .toList();
+        shop.isolate("operator-0", "operator-1", "operator-2");
+        Payment payment = failTap(shop, device, 700);
+        shop.runBatches(5);
+        assertThat(shop.ledger.getSpendStatus(payment.spend()).reversal()).isNotNull();
+        shop.terminalMachine.losePower();
+        gateways.forEach(SimulatedMachine::losePower);
+        IntStream.range(0, gateways.size()).forEach(index -> gateways.get(index).replaceDisk(backups.get(index)));
+        shop.simulation.getNetwork().heal();
+        shop.runBatches(20);
+        assertThat(shop.ledger.getSpendStatus(payment.spend()).certificate()).isNull();
+
+        assertThat(device.synchronizeRepeatedly(5, 1_000).account()).isEqualTo(700);
+        assertThat(shop.ledger.getSpendStatus(payment.spend()).certificate()).isNotNull();
+    }
+
+    private static Payment failTap(Shop shop, Shop.Device device, long amount) {
+        Tap tap = shop.beginTap(amount);
+        Payment payment = shop.await(device.wallet.pay(tap.getInvoice()));
+        assertThat(shop.submit(tap, payment).isAccepted()).isFalse();
+        return payment;
+    }
+}
