@@ -5,11 +5,16 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BondDetails;
+import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
@@ -63,6 +68,26 @@ public final class Ledger implements AutoCloseable {
 
     public AccountStatus getAccount(PublicKey account) {
         return call(callback -> client.getAccount(account, callback));
+    }
+
+    public AccountDetails getAccountDetails(PublicKey account) {
+        return call(callback -> client.getAccountDetails(account, callback));
+    }
+
+    public ClaimTotals getClaimTotals(PublicKey payee) {
+        return call(callback -> client.getClaimTotals(payee, callback));
+    }
+
+    public NetworkPolicy getPolicy() {
+        return call(callback -> client.getPolicy(callback));
+    }
+
+    public BondDetails getBondDetails(PublicKey operator) {
+        return call(callback -> client.getBondDetails(operator, callback));
+    }
+
+    public SpendDetails getSpendDetails(Spend spend) {
+        return call(callback -> client.getSpendDetails(spend, callback));
     }
 
     public SpendStatus getSpendStatus(Spend spend) {

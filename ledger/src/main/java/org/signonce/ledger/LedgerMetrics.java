@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.signonce.ledger.service.Partition;
 import org.signonce.ledger.service.SubmissionQueue;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.runtime.metrics.Metrics;
 
@@ -36,6 +37,30 @@ final class LedgerMetrics {
                     "evidence",
                     "Pieces of evidence in the feed",
                     partition -> partition.getView().getEvidenceFeed().getSize()),
+            new Gauge(
+                    "claims",
+                    "Certificates that overlapped settled coins and became claims",
+                    partition -> partition.getView().getClaimTotals().claimCount()),
+            new Gauge(
+                    "outstanding_claim_amount",
+                    "The part of all claims that is neither paid nor cancelled",
+                    partition -> partition.getView().getClaimTotals().outstandingAmount()),
+            new Gauge(
+                    "refund_debt",
+                    "What the accounts of this partition owe for late reversals",
+                    partition -> partition.getView().getRefundDebtTotal()),
+            new Gauge(
+                    "rules_version",
+                    "The version of the settlement rules in the open batch",
+                    partition -> partition.getView().getPolicy().rulesVersion()),
+            new Gauge(
+                    "open_committees",
+                    "Committees of which the ledger creates locks",
+                    countCommittees(NetworkPolicy.CommitteeState.OPEN)),
+            new Gauge(
+                    "underbonded_committees",
+                    "Committees that are closed because a bond is below the minimum",
+                    countCommittees(NetworkPolicy.CommitteeState.UNDERBONDED)),
             new Gauge(
                     "log_bytes",
                     "The size of the log",
@@ -74,5 +99,11 @@ final class LedgerMetrics {
         return partition -> partition.getView().getArchive().getSealedHeight() < 0
                 ? 0
                 : reader.applyAsLong(partition.getView().getStatus(0));
+    }
+
+    private static ToLongFunction<Partition> countCommittees(NetworkPolicy.CommitteeState state) {
+        return partition -> partition.getView().getPolicy().committees().stream()
+                .filter(committee -> committee.state() == state)
+                .count();
     }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
@@ -20,6 +21,8 @@ import org.signonce.ledger.service.SubmissionService;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionState;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
@@ -65,8 +68,10 @@ public final class LedgerNode implements Node {
     public static void initialize(Storage storage, NetworkDirectory directory, Endpoint self, Runnable onDurable) {
         MirroredLog.create(
                 storage,
-                List.of(Command.Genesis.of(directory, findPartition(directory, self))
-                        .encode()),
+                List.of(
+                        Command.Genesis.of(directory, findPartition(directory, self))
+                                .encode(),
+                        new Command.ScheduleRules(1).encode()),
                 onDurable);
     }
 
@@ -104,13 +109,16 @@ public final class LedgerNode implements Node {
         new QueryService(environment, started, submissions).register();
         new SpendFeedService(environment, started).register();
         new ConflictService(environment, started).register();
-        long claimWindowMillis =
-                config.resolveClaimWindowMillis(routing.directory().parameters());
-        new BatchParticipant(environment, started, submissionService, claimWindowMillis).register();
+        NetworkParameters parameters = routing.directory().parameters();
+        var windows = new Command.SetWindows(
+                config.resolveReversalWindowMillis(parameters), ReversalKeyPage.getGracePeriodMillis(parameters));
+        new BatchParticipant(
+                        environment, started, submissionService, config.resolveClaimWindowMillis(parameters), windows)
+                .register();
         LedgerMetrics.registerGauges(environment.getMetrics(), started, submissions);
         started.recover(() -> {
             if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {
-                new BatchCoordinator(environment, started).start();
+                new BatchCoordinator(environment, started).start(Objects.requireNonNull(config.genesisMinBond()));
             }
         });
     }

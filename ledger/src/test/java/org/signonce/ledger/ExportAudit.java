@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.signonce.client.ledger.MovementReader;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
@@ -16,6 +18,7 @@ import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.Totals;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -35,6 +38,14 @@ final class ExportAudit {
     private final SimulatedLedger ledger;
     private final NetworkId networkId;
     private final Map<Hash, Long> unspentByLock = new HashMap<>();
+    private final Map<Hash, IntervalSet> spentByLock = new HashMap<>();
+    private final Map<Hash, Spend> spendsById = new HashMap<>();
+
+    /** By spend ID: what locks and bonds have paid, and what has been paid back. */
+    private final Map<Hash, Long> paidAmounts = new HashMap<>();
+
+    private final Map<Hash, Long> refundedAmounts = new HashMap<>();
+    private final long lastHeight;
     private long issuedTotal;
     private long bondTotal;
 
@@ -42,16 +53,33 @@ final class ExportAudit {
     ExportAudit(SimulatedLedger ledger) {
         this.ledger = ledger;
         networkId = ledger.keys.networkId;
-        long lastHeight = ledger.getSealedHeight() + 1;
+        lastHeight = ledger.getSealedHeight() + 1;
         ledger.awaitConfirmed(lastHeight);
         Hash previousHash = Hash.ZERO;
         for (long height = 0; height <= lastHeight; height++) {
             previousHash = auditBatch(height, previousHash);
         }
-        balances.forEach((account, balance) -> auditMovements(account, balance, lastHeight));
+        balances.forEach((account, balance) -> auditMovements(account, balance));
+        paidAmounts.forEach((spendId, amount) ->
+                assertThat(amount).isLessThanOrEqualTo(spendsById.get(spendId).amount()));
+        refundedAmounts.forEach((spendId, amount) -> assertThat(amount).isLessThanOrEqualTo(paidAmounts.get(spendId)));
     }
 
-    private void auditMovements(PublicKey account, long expectedBalance, long lastHeight) {
+    /** Checks the status of every spend against the entries. Requires that no value has moved since the audit. */
+    void auditSpendDetails() {
+        spendsById.forEach((spendId, spend) -> {
+            SpendDetails details = ledger.getSpendDetails(spend);
+            assertThat(details.getPaidAmount() + details.returnedAmount())
+                    .isEqualTo(paidAmounts.getOrDefault(spendId, 0L));
+            assertThat(details.refunds().receivedAmount()).isEqualTo(refundedAmounts.getOrDefault(spendId, 0L));
+            assertThat(details.refunds().inTransitAmount()).isZero();
+            if (details.status().reversal() != null) {
+                assertThat(details.refunds().getOrderedAmount()).isEqualTo(details.getPaidAmount());
+            }
+        });
+    }
+
+    private void auditMovements(PublicKey account, long expectedBalance) {
         var reader =
                 new MovementReader(ledger.client, account, MovementReader.Position.createEndOfBatch(lastHeight), 0, 16);
         List<MovementReader.Item> items = ledger.readAllMovements(reader);
@@ -105,25 +133,32 @@ final class ExportAudit {
         int tag = entry.readByte();
         switch (tag) {
             case 1 -> applySpend(entry, height);
-            case 2, 3, 4, 5, 8, 9, 10, 11 -> applyMovement(tag, entry);
-            case 32 -> balances.merge(PublicKey.readFrom(entry), entry.readVarint(), Long::sum);
+            case 2, 3, 4, 5, 8, 9, 10, 11, 14 -> applyMovement(tag, entry);
+            case 12 -> {
+                entry.skip(2 * PublicKey.BYTES);
+                long amount = entry.readVarint();
+                issuedTotal += amount;
+                bondTotal += amount;
+            }
+            case 13 -> applyPartialPayment(entry);
+            case 32, 40 -> balances.merge(PublicKey.readFrom(entry), entry.readVarint(), Long::sum);
             case 33 -> {
                 Lock lock = Lock.readFrom(entry);
                 lockIds.add(lock.computeId(networkId));
                 assertThat(unspentByLock.put(lockIds.getLast(), lock.amount())).isNull();
             }
-            case 34 -> {
-                entry.skip(PublicKey.BYTES);
+            case 34, 41 -> {
+                entry.skip(tag == 34 ? PublicKey.BYTES : 2 * PublicKey.BYTES);
                 bondTotal += entry.readVarint();
             }
-            default -> assertThat(tag).isIn(6, 7, 35, 36, 37, 38, 39);
+            default -> assertThat(tag).isIn(6, 7, 15, 35, 36, 37, 38, 39, 42, 43, 44, 45, 46, 47, 48);
         }
     }
 
     private void applyMovement(int tag, ByteReader entry) {
         Hash id = Hash.readFrom(entry);
         PublicKey key = PublicKey.readFrom(entry);
-        entry.skip(Set.of(3, 5, 8, 10).contains(tag) ? PublicKey.BYTES : 0);
+        entry.skip(Set.of(3, 5, 8, 10, 14).contains(tag) ? PublicKey.BYTES : 0);
         long amount = entry.readVarint();
         switch (tag) {
             case 2 -> {
@@ -131,7 +166,15 @@ final class ExportAudit {
                 balances.merge(key, amount, Long::sum);
             }
             case 9 -> assertThat(unspentByLock.remove(id)).isEqualTo(amount);
-            case 10, 11 -> bondTotal -= amount;
+            case 8 -> {
+                balances.merge(key, -amount, Long::sum);
+                refundedAmounts.merge(id, amount, Long::sum);
+            }
+            case 10 -> {
+                bondTotal -= amount;
+                paidAmounts.merge(id, amount, Long::sum);
+            }
+            case 11, 14 -> bondTotal -= amount;
             default -> balances.merge(key, -amount, Long::sum);
         }
     }
@@ -142,9 +185,42 @@ final class ExportAudit {
         Spend spend = entry.readFully(Spend::readFrom);
         assertThat(certificateDecisions.put(spend.id(), new Decision(outcome, height)))
                 .isNull();
-        if (outcome != Outcome.CLAIMED && outcome != Outcome.CLAIM_VOIDED) {
-            spend.inputs().forEach(input -> unspentByLock.merge(input.lockId(), -input.amount(), Long::sum));
+        spendsById.put(spend.id(), spend);
+        if (outcome == Outcome.CLAIMED || outcome == Outcome.CLAIM_VOIDED) {
+            assertThat(spend.inputs()).anyMatch(this::overlapsSpentCoins);
+        } else {
+            spend.inputs().forEach(input -> consume(spend.id(), input));
         }
+    }
+
+    private void applyPartialPayment(ByteReader entry) {
+        Hash spendId = Hash.readFrom(entry);
+        entry.skip(PublicKey.BYTES);
+        Hash lockId = Hash.readFrom(entry);
+        IntervalSet coins = IntervalSet.readFrom(entry);
+        for (int index = 0; index < coins.getIntervalCount(); index++) {
+            Input range = new Input(lockId, coins.getStart(index), coins.getEnd(index) - coins.getStart(index));
+            assertThat(spendsById.get(spendId).inputs())
+                    .anyMatch(input -> input.lockId().equals(lockId)
+                            && input.offset() <= range.offset()
+                            && range.end() <= input.end());
+            consume(spendId, range);
+        }
+    }
+
+    private void consume(Hash spendId, Input range) {
+        assertThat(overlapsSpentCoins(range))
+                .as("a coin of %s is paid twice", range)
+                .isFalse();
+        spentByLock.put(
+                range.lockId(),
+                spentByLock.getOrDefault(range.lockId(), IntervalSet.EMPTY).add(range.offset(), range.end()));
+        unspentByLock.merge(range.lockId(), -range.amount(), Long::sum);
+        paidAmounts.merge(spendId, range.amount(), Long::sum);
+    }
+
+    private boolean overlapsSpentCoins(Input range) {
+        return spentByLock.getOrDefault(range.lockId(), IntervalSet.EMPTY).overlaps(range.offset(), range.end());
     }
 
     private static long sumTotals(SealedBatch batch, Function<Totals, Long> field) {

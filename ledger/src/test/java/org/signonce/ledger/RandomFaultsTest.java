@@ -24,6 +24,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallResult;
@@ -89,10 +90,12 @@ class RandomFaultsTest {
 
     private void submitRandomItem() {
         OwnedLock lock = pick(locks);
-        switch (certificates.isEmpty() ? 9 : random.nextInt(12)) {
+        switch (certificates.isEmpty() ? 9 : random.nextInt(14)) {
             case 0 -> submitOperation(new Operation.Reclaim(0, lock.id()), lock.ownerKey());
-            case 1 -> submitOperation(new Operation.Reverse(pick(certificates).spend()), merchant);
-            case 2 -> submitOperation(new Operation.Refund(pick(certificates).spend(), 2), merchant);
+            case 1, 12 ->
+                submitOperation(new Operation.Reverse(pick(certificates).spend()), merchant);
+            case 2, 13 ->
+                submitOperation(new Operation.Refund(pick(certificates).spend(), 2), merchant);
             case 3 -> submitOperation(new Operation.Transfer(lock.owner(), random.nextLong(1, 900)), merchant);
             case 4 -> submitOperation(new Operation.PostBond(pick(ledger.keys.committee.operators()), 9), merchant);
             case 5 -> submitCertificate(pick(certificates));
@@ -100,7 +103,7 @@ class RandomFaultsTest {
                 Payee payee = random.nextInt(5) == 0
                         ? new Payee.NewLock(ledger.createTerms(pick(locks).owner(), 30))
                         : new Payee.Account(merchant.getPublicKey());
-                Input input = lock.range(random.nextLong(LOCK_AMOUNT / 10) * 10, 10);
+                Input input = lock.range(random.nextLong(LOCK_AMOUNT - 40), random.nextLong(1, 40));
                 certificates.add(ledger.certify(ledger.createSpend(lock.ownerKey(), payee, input)));
                 if (payee instanceof Payee.Account && random.nextInt(8) == 0) {
                     submitOperation(new Operation.Reverse(certificates.getLast().spend()), merchant);
@@ -112,12 +115,14 @@ class RandomFaultsTest {
 
     private void submitCertificate(Certificate certificate) {
         pendingCount++;
-        ledger.client.submitCertificates(
-                List.of(certificate),
-                result -> recordDecision(
-                        result.map(List::getFirst),
-                        decision -> assertThat(certificateReceipts.computeIfAbsent(certificate.id(), _ -> decision))
-                                .isEqualTo(decision)));
+        (random.nextBoolean() ? ledger.client : ledger.acquirerClient)
+                .submitCertificates(
+                        List.of(certificate),
+                        result -> recordDecision(
+                                result.map(List::getFirst),
+                                decision -> assertThat(
+                                                certificateReceipts.computeIfAbsent(certificate.id(), _ -> decision))
+                                        .isEqualTo(decision)));
     }
 
     private void submitOperation(Operation operation, SigningKey signer) {
@@ -186,10 +191,30 @@ class RandomFaultsTest {
             ledger.simulation.runFor(Duration.ofSeconds(1));
         }
         ledger.awaitReady();
+        // A bond's payment is reserved, and its release can pay a debt.
+        ledger.awaitConfirmed(ledger.getSealedHeight()
+                + SimulatedLedger.CLAIM_WINDOW_BATCHES
+                + SimulatedLedger.REVERSAL_WINDOW_BATCHES
+                + 6);
     }
 
     private void assertReceiptsHold() {
         ExportAudit audit = new ExportAudit(ledger);
+        audit.auditSpendDetails();
+        List<SpendDetails> details = certificates.stream()
+                .map(certificate -> ledger.getSpendDetails(certificate.spend()))
+                .toList();
+        assertThat(ledger.getAccountDetails(merchant).reservedAmount()).isZero();
+        assertThat(ledger.getAccountDetails(merchant).status().refundDebt())
+                .isEqualTo(details.stream()
+                        .mapToLong(spend -> spend.refunds().owedAmount())
+                        .sum());
+        assertThat(ledger.getClaimTotals(merchant).outstandingAmount())
+                .isEqualTo(certificates.stream()
+                        .map(Certificate::spend)
+                        .filter(spend -> spend.getPayeeLock() == null)
+                        .mapToLong(spend -> ledger.getSpendDetails(spend).outstandingAmount())
+                        .sum());
         assertThat(certificateReceipts).isNotEmpty();
         assertThat(audit.certificateDecisions).containsAllEntriesOf(certificateReceipts);
         for (Certificate certificate : certificates) {

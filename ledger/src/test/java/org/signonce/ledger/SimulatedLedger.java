@@ -24,14 +24,20 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BondDetails;
+import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -52,9 +58,8 @@ final class SimulatedLedger {
     static final int LOCK_LIFETIME_BATCHES = 1000;
     static final long DISTANT_HEIGHT = 2 * LOCK_LIFETIME_BATCHES;
 
-    /** Frequent snapshots and long index chains exercise the paths that production reaches only after hours. */
-    private static final LedgerConfig CONFIG =
-            new LedgerConfig(CLAIM_WINDOW_BATCHES * INTERVAL_MILLIS, 1 << 20, 4096, 16);
+    static final int REVERSAL_WINDOW_BATCHES = 8;
+    static final int ACCEPT_MARGIN_BATCHES = 100;
 
     /** A lock and its owner's key. */
     record OwnedLock(SigningKey ownerKey, Lock lock, Hash id) {
@@ -73,6 +78,12 @@ final class SimulatedLedger {
     final Simulation simulation;
     final Environment clientEnvironment;
     final LedgerClient client;
+
+    /** Calls the ledger as a gateway of the network directory. */
+    final LedgerClient acquirerClient;
+
+    LedgerConfig config;
+
     final List<SimulatedMachine> machines = new ArrayList<>();
     private final Map<SimulatedMachine, LedgerNode> nodes = new HashMap<>();
 
@@ -81,7 +92,13 @@ final class SimulatedLedger {
     }
 
     SimulatedLedger(TestNetwork keys, long seed, int partitionCount, int confirmationDepth) {
+        this(keys, seed, partitionCount, confirmationDepth, createConfig(REVERSAL_WINDOW_BATCHES, 0));
+    }
+
+    SimulatedLedger(TestNetwork keys, long seed, int partitionCount, int confirmationDepth, LedgerConfig config) {
         this.keys = keys;
+        this.config = config;
+        Endpoint gateway = new Endpoint("acquirer", "gateway", 7000);
         parameters = new NetworkParameters(
                 keys.networkId,
                 keys.ledgerKey.getPublicKey(),
@@ -89,7 +106,7 @@ final class SimulatedLedger {
                 Simulation.START_WALL_MILLIS,
                 INTERVAL_MILLIS,
                 confirmationDepth,
-                100 * INTERVAL_MILLIS,
+                ACCEPT_MARGIN_BATCHES * INTERVAL_MILLIS,
                 LOCK_LIFETIME_BATCHES * INTERVAL_MILLIS);
         List<NetworkDirectory.LedgerPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new NetworkDirectory.LedgerPartition(
@@ -97,7 +114,13 @@ final class SimulatedLedger {
                         new Endpoint("ledger", "mirror-" + index, 7000)))
                 .toList();
         directory = new NetworkDirectory(
-                parameters, List.of(), List.of(), List.of(keys.committee), partitions, List.of(), List.of());
+                parameters,
+                List.of(),
+                List.of(),
+                List.of(keys.committee),
+                partitions,
+                List.of(new NetworkDirectory.GatewayGroup(List.of(gateway))),
+                List.of());
         simulation = new Simulation(seed, keys.networkId);
         for (NetworkDirectory.LedgerPartition partition : partitions) {
             machines.add(simulation.addMachine(partition.primary()));
@@ -111,7 +134,19 @@ final class SimulatedLedger {
         machines.forEach(this::start);
         clientEnvironment = simulation.addClientMachine("client").boot();
         client = new LedgerClient(clientEnvironment, directory);
+        acquirerClient = new LedgerClient(simulation.addMachine(gateway).boot(), directory);
         awaitReady();
+    }
+
+    /** Frequent snapshots and long index chains exercise the paths that production reaches only after hours. */
+    static LedgerConfig createConfig(int reversalWindowBatches, long genesisMinBond) {
+        return new LedgerConfig(
+                CLAIM_WINDOW_BATCHES * INTERVAL_MILLIS,
+                1 << 20,
+                4096,
+                16,
+                reversalWindowBatches * INTERVAL_MILLIS,
+                genesisMinBond);
     }
 
     SimulatedMachine getPrimary(int partition) {
@@ -129,7 +164,7 @@ final class SimulatedLedger {
     void start(SimulatedMachine machine) {
         nodes.remove(machine);
         machine.boot(environment -> {
-            LedgerNode node = new LedgerNode(environment, CONFIG, directory, keys.ledgerKey, machine.getEndpoint());
+            LedgerNode node = new LedgerNode(environment, config, directory, keys.ledgerKey, machine.getEndpoint());
             nodes.put(machine, node);
             node.start();
         });
@@ -176,6 +211,26 @@ final class SimulatedLedger {
 
     List<Decision> submit(List<Certificate> certificates) {
         return call(callback -> client.submitCertificates(certificates, callback));
+    }
+
+    Decision submitAsAcquirer(Certificate certificate) {
+        return this.<List<Decision>>call(callback -> acquirerClient.submitCertificates(List.of(certificate), callback))
+                .getFirst();
+    }
+
+    /** Posts a bond from a new account, waits until it is credited, and returns that account's key. */
+    SigningKey postBond(PublicKey operator, long amount) {
+        SigningKey payerKey = createAccount(amount);
+        awaitConfirmed(
+                submit(new Operation.PostBond(operator, amount), payerKey).height());
+        return payerKey;
+    }
+
+    /** Restarts every node, so that the primaries load their snapshots and replay the rest of their logs. */
+    void restartAll() {
+        machines.forEach(SimulatedMachine::losePower);
+        machines.forEach(this::start);
+        awaitReady();
     }
 
     SigningKey createAccount(long balance) {
@@ -279,6 +334,34 @@ final class SimulatedLedger {
 
     SpendStatus getSpendStatus(Spend spend) {
         return call(callback -> client.getSpendStatus(spend, callback));
+    }
+
+    SpendDetails getSpendDetails(Spend spend) {
+        return call(callback -> client.getSpendDetails(spend, callback));
+    }
+
+    AccountDetails getAccountDetails(SigningKey key) {
+        return call(callback -> client.getAccountDetails(key.getPublicKey(), callback));
+    }
+
+    BondDetails getBondDetails(PublicKey operator) {
+        return call(callback -> client.getBondDetails(operator, callback));
+    }
+
+    ClaimTotals getClaimTotals(SigningKey payeeKey) {
+        return call(callback -> client.getClaimTotals(payeeKey.getPublicKey(), callback));
+    }
+
+    NetworkPolicy getPolicy(int partition) {
+        return call(callback -> client.getPolicy(partition, callback));
+    }
+
+    /** Returns the movements of an account, newest first. */
+    List<AccountMovement> getMovements(SigningKey key) {
+        var start = MovementReader.Position.createEndOfBatch(Integer.MAX_VALUE);
+        return readAllMovements(new MovementReader(client, key.getPublicKey(), start, 0, 16)).stream()
+                .map(MovementReader.Item::movement)
+                .toList();
     }
 
     int getPartition(OwnedLock lock) {

@@ -1,8 +1,10 @@
 package org.signonce.ledger.service;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -12,9 +14,13 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.BatchArchive;
 import org.signonce.ledger.state.Command;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Histogram;
+import org.signonce.runtime.rpc.CallResult;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives every batch through all partitions and paces ledger time. It keeps no state of its own: its partition's seal is
@@ -23,13 +29,23 @@ import org.signonce.runtime.metrics.Histogram;
  * <p>A batch starts to close at least {@code interval / 1.05} of monotonic time after the previous seal, or after a
  * restart. The wall clock only chooses a delay between that and one interval, so a wrong clock can neither stall the
  * ledger nor speed it up by more than 5%.
+ *
+ * <p>On a network of the first release, it schedules rules version 2 once every primary has shown that it knows them. It
+ * logs the height before it tells the others, and closes no batch until all have logged it.
  */
 public final class BatchCoordinator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BatchCoordinator.class);
+
     private final Environment environment;
     private final Partition partition;
     private final LedgerRouting routing;
     private final NetworkParameters parameters;
     private final Histogram sealDuration;
+
+    /** The partitions that answered the newest probe for rules version 2. */
+    private final Set<Integer> upgradedPartitions = new HashSet<>();
+
+    private boolean areRulesAnnounced;
 
     public BatchCoordinator(Environment environment, Partition partition) {
         this.environment = environment;
@@ -41,7 +57,11 @@ public final class BatchCoordinator {
                 .getHistogram("signonce_ledger_seal_seconds", "Time from the start of a batch's close to its seal");
     }
 
-    public void start() {
+    /** @param genesisMinBond the minimum bond, if the network is new */
+    public void start(long genesisMinBond) {
+        if (genesisMinBond > 0 && partition.getState().needsGenesisBonds()) {
+            partition.execute(new Command.StakeGenesisBonds(genesisMinBond));
+        }
         BatchArchive archive = partition.getView().getArchive();
         long height = archive.getSealedHeight();
         BatchMethods.Seal seal =
@@ -51,6 +71,9 @@ public final class BatchCoordinator {
 
     /** Tells all partitions about a seal that is committed here, and schedules the next batch. */
     private void announceSeal(BatchMethods.Seal seal) {
+        if (getRulesHeight() == 0) {
+            probePartitions();
+        }
         long height = seal.height() + 1;
         long intervalNanos = TimeUnit.MILLISECONDS.toNanos(parameters.batchIntervalMillis());
         long untilDueNanos =
@@ -62,7 +85,47 @@ public final class BatchCoordinator {
                 _ -> seal,
                 _ -> environment.schedule(
                         Duration.ofNanos(Math.max(0, startNanos - environment.getMonotonicNanos())),
-                        () -> runBatch(height)));
+                        () -> announceRules(height)));
+    }
+
+    private void probePartitions() {
+        upgradedPartitions.clear();
+        IntStream.range(0, routing.getPartitionCount())
+                .forEach(index -> environment
+                        .getNetwork()
+                        .call(
+                                routing.getPrimary(index),
+                                BatchMethods.SCHEDULE_RULES,
+                                0L,
+                                BatchMethods.CALL_TIMEOUT,
+                                result -> {
+                                    if (result instanceof CallResult.Success<Empty>) {
+                                        upgradedPartitions.add(index);
+                                    }
+                                }));
+    }
+
+    /** Runs batch {@code height} once every partition has logged the height of rules version 2, if there is one. */
+    private void announceRules(long height) {
+        if (getRulesHeight() == 0 && upgradedPartitions.size() == routing.getPartitionCount()) {
+            // After a restart, some partitions may already have opened batch height + 1.
+            partition.execute(new Command.ScheduleRules(height + 2));
+            LOGGER.info("rules version 2 starts at height={}", getRulesHeight());
+        }
+        if (getRulesHeight() == 0 || areRulesAnnounced) {
+            runBatch(height);
+            return;
+        }
+        partition
+                .getLog()
+                .awaitCommitted(() -> callAll(BatchMethods.SCHEDULE_RULES, _ -> getRulesHeight(), _ -> {
+                    areRulesAnnounced = true;
+                    runBatch(height);
+                }));
+    }
+
+    private long getRulesHeight() {
+        return partition.getState().getRules().getVersion2Height();
     }
 
     private void runBatch(long height) {

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** The calls between primaries that end a batch. Each is idempotent, and answers only from committed state. */
 final class BatchMethods {
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchMethods.class);
 
     /** @param pageCounts the pages of credits that each partition has for the callee */
@@ -70,6 +70,10 @@ final class BatchMethods {
                     (writer, seal) -> writer.writeVarint(seal.height()).writeList(seal.summaries()),
                     reader -> new Seal(reader.readVarint(), SealedBatch.readSummaries(reader))),
             Empty.CODEC);
+
+    /** Takes the first batch of rules version 2. With 0 it changes nothing, and only shows that the callee knows them. */
+    static final Method<Long, Empty> SCHEDULE_RULES = new Method<>(
+            384, "ledger.schedule_rules", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, Empty.CODEC);
 
     private BatchMethods() {}
 

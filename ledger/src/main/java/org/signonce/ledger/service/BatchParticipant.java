@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.ClosedBatch;
 import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.Rules;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -22,6 +23,7 @@ public final class BatchParticipant {
     private final Partition partition;
     private final SubmissionService submissions;
     private final long claimWindowMillis;
+    private final Command.SetWindows windows;
 
     /** The newest request of each kind that waits for work in progress; the coordinator has given up on earlier ones. */
     private @Nullable Responder<List<Integer>> closeResponder;
@@ -30,7 +32,12 @@ public final class BatchParticipant {
     private int unfinishedSourceCount;
 
     public BatchParticipant(
-            Environment environment, Partition partition, SubmissionService submissions, long claimWindowMillis) {
+            Environment environment,
+            Partition partition,
+            SubmissionService submissions,
+            long claimWindowMillis,
+            Command.SetWindows windows) {
+        this.windows = windows;
         this.environment = environment;
         this.partition = partition;
         this.submissions = submissions;
@@ -42,6 +49,7 @@ public final class BatchParticipant {
         serve(BatchMethods.GET_CREDITS, this::handleGetCredits);
         serve(BatchMethods.FINISH, this::handleFinish);
         serve(BatchMethods.SEAL, this::handleSeal);
+        serve(BatchMethods.SCHEDULE_RULES, this::handleScheduleRules);
     }
 
     private <Q, R> void serve(Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
@@ -50,6 +58,23 @@ public final class BatchParticipant {
                 handler.accept(request, responder);
             }
         });
+    }
+
+    private void handleScheduleRules(long height, Responder<Empty> responder) {
+        long scheduledHeight = partition.getState().getRules().getVersion2Height();
+        long openHeight = partition.getState().getClosedHeight() + 1;
+        if (height != 0 && height != scheduledHeight) {
+            // Batch 1 holds no payment, so its rules can still change while it is open.
+            if (scheduledHeight != 0 || (height <= openHeight && openHeight > 1)) {
+                responder.fail(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "cannot start rules version 2 at height=%d: scheduledHeight=%d, openHeight=%d"
+                                .formatted(height, scheduledHeight, openHeight));
+                return;
+            }
+            partition.execute(new Command.ScheduleRules(height));
+        }
+        partition.respondWhenCommitted(responder, Empty.INSTANCE);
     }
 
     private void handleClose(long height, Responder<List<Integer>> responder) {
@@ -71,6 +96,10 @@ public final class BatchParticipant {
             partition.execute(new Command.RunReclaims());
             environment.execute(() -> runReclaimsAndClose(height));
             return;
+        }
+        Rules rules = partition.getState().getRules();
+        if (rules.getVersion2Height() != 0 && !windows.equals(rules.findWindows())) {
+            partition.execute(windows);
         }
         partition.execute(new Command.CloseBatch(height, claimWindowMillis));
         partition.respondWhenCommitted(

@@ -3,9 +3,7 @@ package org.signonce.ledger.service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
@@ -13,8 +11,6 @@ import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
-import org.signonce.runtime.rpc.Caller;
-import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Reports to the watchtowers the certificates that no gateway submitted, and so none has reported. A watchtower then
@@ -24,21 +20,16 @@ final class CertificateForwarder {
     private final Environment environment;
     private final NetworkDirectory directory;
     private final WatchtowerClient watchtowers;
-    private final Set<String> acquirers;
 
     CertificateForwarder(Environment environment, NetworkDirectory directory) {
         this.environment = environment;
         this.directory = directory;
         watchtowers = new WatchtowerClient(environment, directory);
-        acquirers = directory.gatewayGroups().stream()
-                .flatMap(group -> group.members().stream())
-                .map(Endpoint::organization)
-                .collect(Collectors.toSet());
     }
 
     /** Forwards those of the verified {@code certificates} whose decision took effect in batch {@code openHeight}. */
-    void forward(Caller caller, List<Certificate> certificates, List<Decision> decisions, long openHeight) {
-        if (directory.watchtowerGroups().isEmpty() || acquirers.contains(caller.organization())) {
+    void forward(List<Certificate> certificates, List<Decision> decisions, long openHeight) {
+        if (directory.watchtowerGroups().isEmpty()) {
             return;
         }
         Map<Integer, List<Certificate>> certificatesByGroup = new TreeMap<>();

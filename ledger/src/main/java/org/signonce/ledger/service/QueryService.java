@@ -1,6 +1,7 @@
 package org.signonce.ledger.service;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -8,11 +9,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.BatchArchive;
+import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.state.StoredMovementPage;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.ledger.AccountStatus;
-import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
@@ -23,7 +23,7 @@ import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.SealedBatch;
-import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.api.ledger.SignedStatuses;
 import org.signonce.protocol.api.ledger.TimeReply;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
@@ -87,20 +87,43 @@ public final class QueryService {
         });
         // Receivers need the time to keep accepting, so it bypasses the query limits.
         environment.getNetwork().register(LedgerMethods.GET_TIME, (_, nonce, responder) -> sendTime(nonce, responder));
-        serve(LedgerMethods.GET_ACCOUNT, this::getAccount);
-        serve(LedgerMethods.GET_BOND, this::getBond);
+        serve(LedgerMethods.GET_ACCOUNT, account -> queryAccount(account, PartitionView::getAccount));
+        serve(LedgerMethods.GET_ACCOUNT_DETAILS, account -> queryAccount(account, PartitionView::getAccountDetails));
+        serve(LedgerMethods.GET_BOND, operator -> queryBond(operator, PartitionView::getBond));
+        serve(LedgerMethods.GET_BOND_DETAILS, operator -> queryBond(operator, PartitionView::getBondDetails));
+        serve(
+                LedgerMethods.GET_POLICY,
+                _ -> new CallResult.Success<>(partition.getView().getPolicy()));
+        serve(
+                LedgerMethods.GET_CLAIM_TOTALS,
+                payee -> new CallResult.Success<>(partition.getView().getClaimTotals(payee)));
+        serve(
+                LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS,
+                query -> new CallResult.Success<>(partition.getView().getReversalKeyAccounts(query)));
         serve(LedgerMethods.GET_BATCH, this::getBatch);
         serve(
                 LedgerMethods.GET_LOCK,
                 lockId -> succeedIfFound(partition.getView().findLock(lockId), "lock_id=" + lockId));
         serve(LedgerMethods.GET_LOCK_IDS, this::getLockIds);
         serve(LedgerMethods.GET_OWNER_LOCKS, this::getOwnerLocks);
-        serve(LedgerMethods.GET_SPEND_STATUSES, this::getSpendStatuses);
+        serve(LedgerMethods.GET_SPEND_STATUSES, spends -> querySpends(spends, PartitionView::getSpendStatus));
+        serve(LedgerMethods.GET_SPEND_DETAILS, spends -> querySpends(spends, PartitionView::getSpendDetails));
+        serve(
+                LedgerMethods.PROVE_REVERSALS,
+                spends -> querySpends(spends, PartitionView::getSpendStatus)
+                        .map(statuses -> SignedStatuses.sign(
+                                networkId,
+                                spends,
+                                statuses,
+                                partition.getSetup().ledgerKey())));
         serve(LedgerMethods.GET_SPENT_RANGES, this::getSpentRanges);
         serve(
                 LedgerMethods.GET_REGISTRY,
                 _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
-        serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
+        serveAsync(
+                LedgerMethods.GET_MOVEMENTS,
+                (query, reply) -> getMovements(query, result -> reply.accept(result.map(MovementPage::toVersion1))));
+        serveAsync(LedgerMethods.GET_MOVEMENTS_V2, this::getMovements);
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
 
         serveAsync(
@@ -164,16 +187,15 @@ public final class QueryService {
         }
     }
 
-    private CallResult<AccountStatus> getAccount(PublicKey account) {
+    private <R> CallResult<R> queryAccount(PublicKey account, BiFunction<PartitionView, PublicKey, R> query) {
         return answerIfLocal(
                 IntStream.of(getRouting().getAccountPartition(account)),
-                () -> partition.getView().getAccount(account));
+                () -> query.apply(partition.getView(), account));
     }
 
-    private CallResult<BondStatus> getBond(PublicKey operator) {
+    private <R> CallResult<R> queryBond(PublicKey operator, BiFunction<PartitionView, PublicKey, R> query) {
         return answerIfLocal(
-                IntStream.of(LedgerRouting.COORDINATOR_PARTITION),
-                () -> partition.getView().getBond(operator));
+                IntStream.of(LedgerRouting.COORDINATOR_PARTITION), () -> query.apply(partition.getView(), operator));
     }
 
     private CallResult<OwnerLocksPage> getOwnerLocks(OwnerLocksRequest request) {
@@ -182,10 +204,12 @@ public final class QueryService {
                 () -> partition.getView().getOwnerLocks(request));
     }
 
-    private CallResult<List<SpendStatus>> getSpendStatuses(List<Spend> spends) {
+    private <R> CallResult<List<R>> querySpends(List<Spend> spends, BiFunction<PartitionView, Spend, R> query) {
         return answerIfLocal(
                 spends.stream().mapToInt(getRouting()::getSpendPartition),
-                () -> spends.stream().map(partition.getView()::getSpendStatus).toList());
+                () -> spends.stream()
+                        .map(spend -> query.apply(partition.getView(), spend))
+                        .toList());
     }
 
     private CallResult<List<IntervalSet>> getSpentRanges(List<LockReference> locks) {

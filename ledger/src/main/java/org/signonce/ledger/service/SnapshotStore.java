@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 final class SnapshotStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
     private static final String NAME = "ledger-state";
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
+    private static final int FIRST_RELEASE_VERSION = 4;
 
     /** Table chunks are written in groups of about this size. */
     private static final int GROUP_BYTES = 1 << 20;
@@ -99,7 +100,9 @@ final class SnapshotStore {
                 return null;
             }
             if (log.contains(loader.tail) && history.truncate(loader.historyBytes)) {
-                state.restore(new ByteReader(networkId, loader.rest.getBuffer(), 0, loader.rest.size()));
+                state.restore(
+                        new ByteReader(networkId, loader.rest.getBuffer(), 0, loader.rest.size()),
+                        loader.version == FIRST_RELEASE_VERSION);
                 lastLogPosition = loader.tail.endPosition();
                 lastSizeBytes = loader.sizeBytes;
                 return loader.tail;
@@ -150,6 +153,7 @@ final class SnapshotStore {
 
         private final ByteWriter rest = new ByteWriter();
         private LogTail tail = LogTail.EMPTY;
+        private int version;
         private long historyBytes;
         private long sizeBytes;
 
@@ -176,7 +180,11 @@ final class SnapshotStore {
         }
 
         private void readHead(ByteReader reader) {
-            reader.expectVersion("ledger snapshot", VERSION);
+            version = reader.readByte();
+            if (version != VERSION && version != FIRST_RELEASE_VERSION) {
+                throw new DecodeException("ledger snapshot version must be %d or %d, got %d"
+                        .formatted(FIRST_RELEASE_VERSION, VERSION, version));
+            }
             tail = LogTail.CODEC.read(reader);
             historyBytes = reader.readVarint();
             for (LongTable table : state.getTables()) {

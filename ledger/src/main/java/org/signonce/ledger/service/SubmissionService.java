@@ -3,11 +3,14 @@ package org.signonce.ledger.service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.Command;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.Decision;
@@ -23,7 +26,7 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.metrics.Histogram;
-import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Responder;
 
 /**
@@ -39,15 +42,20 @@ public final class SubmissionService {
     /** A group closes early at this size, about 2,000 certificates, which bounds the time that one worker needs. */
     private static final int GROUP_BYTES = 400_000;
 
-    /** @param release frees the submission's share of the backlog */
+    /**
+     * @param isFromAcquirer whether the caller authenticated as an organization that runs gateways
+     * @param release frees the submission's share of the backlog
+     */
     private record Submission(
-            Caller caller, byte[] bytes, Responder<Receipt> responder, Runnable release, long arrivalNanos) {}
+            boolean isFromAcquirer, byte[] bytes, Responder<Receipt> responder, Runnable release, long arrivalNanos) {}
 
     private final Environment environment;
     private final Partition partition;
     private final SubmissionQueue queue;
     private final SubmissionVerifier verifier;
     private final CertificateForwarder forwarder;
+    private final LateRefunds lateRefunds;
+    private final Set<String> acquirers = new HashSet<>();
     private final NetworkId networkId;
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
     private final Counter overloadCounter;
@@ -66,6 +74,13 @@ public final class SubmissionService {
                 partition.getSetup().routing(), partition.getSetup().partition());
         forwarder = new CertificateForwarder(
                 environment, partition.getSetup().routing().directory());
+        lateRefunds = new LateRefunds(environment, partition);
+        partition
+                .getSetup()
+                .routing()
+                .directory()
+                .gatewayGroups()
+                .forEach(group -> group.members().forEach(gateway -> acquirers.add(gateway.organization())));
         networkId = partition.getParameters().networkId();
         overloadCounter = environment
                 .getMetrics()
@@ -79,6 +94,7 @@ public final class SubmissionService {
     }
 
     public void register() {
+        lateRefunds.register();
         serve(LedgerMethods.SUBMIT_CERTIFICATES, this::addToGroup);
         serve(LedgerMethods.SUBMIT_OPERATIONS, submission -> verifyAlone(submission, verifier::verifyOperations));
         serve(LedgerMethods.SUBMIT_EVIDENCE, submission -> verifyAlone(submission, verifier::verifyEvidence));
@@ -95,7 +111,12 @@ public final class SubmissionService {
                 responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
                 return;
             }
-            onAdmitted.accept(new Submission(caller, bytes, responder, release, environment.getMonotonicNanos()));
+            onAdmitted.accept(new Submission(
+                    acquirers.contains(caller.organization()),
+                    bytes,
+                    responder,
+                    release,
+                    environment.getMonotonicNanos()));
         });
     }
 
@@ -171,30 +192,56 @@ public final class SubmissionService {
 
     private Runnable createApplyAction(Submission submission, SubmissionVerifier.Verified verified) {
         Hash submissionHash = Receipt.hashSubmission(networkId, submission.bytes());
-        return () -> {
-            List<Decision> decisions = decide(verified);
-            forwarder.forward(
-                    submission.caller(),
-                    verified.certificates(),
-                    decisions,
-                    partition.getState().getClosedHeight() + 1);
-            partition.getLog().awaitCommitted(() -> {
-                submission.release().run();
-                receiptLatency.recordNanos(environment.getMonotonicNanos() - submission.arrivalNanos());
-                submission
-                        .responder()
-                        .respond(Receipt.sign(
-                                networkId,
-                                submissionHash,
+        return () -> execute(submission, verified.command(), result -> {
+            switch (result) {
+                case CallResult.Success<List<Decision>>(List<Decision> applied) -> {
+                    List<Decision> decisions = mergeDecisions(verified, applied.iterator());
+                    if (!submission.isFromAcquirer()) {
+                        forwarder.forward(
+                                verified.certificates(),
                                 decisions,
-                                partition.getSetup().ledgerKey()));
-            });
-        };
+                                partition.getState().getClosedHeight() + 1);
+                    }
+                    sendReceipt(submission, submissionHash, decisions);
+                }
+                case CallResult.Failure<List<Decision>> failure -> {
+                    submission.release().run();
+                    submission.responder().fail(failure.code(), failure.message());
+                }
+            }
+        });
     }
 
-    private List<Decision> decide(SubmissionVerifier.Verified verified) {
-        Command command = verified.command();
-        Iterator<Decision> applied = (command == null ? List.<Decision>of() : partition.execute(command)).iterator();
+    private void execute(
+            Submission submission, @Nullable Command command, Consumer<CallResult<List<Decision>>> callback) {
+        // The log stays readable by the first release until rules version 2 is scheduled.
+        boolean isRanked =
+                submission.isFromAcquirer() && partition.getState().getRules().getVersion2Height() != 0;
+        switch (command) {
+            case null -> callback.accept(new CallResult.Success<>(List.of()));
+            case Command.RunOperations run -> lateRefunds.complete(run.operations(), partition.execute(run), callback);
+            case Command.SettleCertificates certificates
+            when isRanked ->
+                callback.accept(new CallResult.Success<>(partition.execute(certificates.markFromAcquirer())));
+            default -> callback.accept(new CallResult.Success<>(partition.execute(command)));
+        }
+    }
+
+    private void sendReceipt(Submission submission, Hash submissionHash, List<Decision> decisions) {
+        partition.getLog().awaitCommitted(() -> {
+            submission.release().run();
+            receiptLatency.recordNanos(environment.getMonotonicNanos() - submission.arrivalNanos());
+            submission
+                    .responder()
+                    .respond(Receipt.sign(
+                            networkId,
+                            submissionHash,
+                            decisions,
+                            partition.getSetup().ledgerKey()));
+        });
+    }
+
+    private List<Decision> mergeDecisions(SubmissionVerifier.Verified verified, Iterator<Decision> applied) {
         long openHeight = partition.getState().getClosedHeight() + 1;
         List<Decision> decisions = new ArrayList<>(verified.refusals().length);
         for (Outcome refusal : verified.refusals()) {

@@ -90,7 +90,9 @@ final class SubmissionVerifier {
         List<SignedSpend> spends =
                 certificates.stream().map(Certificate::signedSpend).toList();
         return new Verified(
-                new Command.SettleCertificates(bundle.encoded(), spends, voterMasks), refusals, certificates);
+                new Command.SettleCertificates(bundle.encoded(), spends, voterMasks, /* isFromAcquirer= */ false),
+                refusals,
+                certificates);
     }
 
     Verified verifyOperations(byte[] submission) {

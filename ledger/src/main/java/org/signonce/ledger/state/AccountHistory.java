@@ -170,7 +170,7 @@ final class AccountHistory {
                 height, table.get(row, POINTER), table.get(row, INDEX), table.get(row, NET_AMOUNT), predecessors);
     }
 
-    private int findRow(PublicKey account) {
+    int findRow(PublicKey account) {
         return rowsByKey.find(
                 account.point().word0(), row -> table.getHash(row, KEY).equals(account.point()));
     }

@@ -7,24 +7,34 @@ import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.api.ledger.AccountMovement;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** The balances of one partition's accounts, and the refunds that they owe. An account in debt has no balance. */
+/** The balances of one partition's accounts, and the refunds that they owe. An account in debt has no available balance. */
 final class Accounts {
     private static final int KEY = 0;
     private static final int BALANCE = 4;
 
+    /** Another partition may be one batch ahead, and needs time to use the hold. */
+    private static final int HOLD_BATCHES = 2;
+
     private final LongTable table = new LongTable(BALANCE + 1);
     private final RowIndex rowsByKey;
     private final OpenBatch batch;
+    private final Rules rules;
+    private final Reserves reserves;
     private final Map<PublicKey, ArrayDeque<Credit.RefundRequest>> debtsByPayer = new LinkedHashMap<>();
     private int rowCount;
     private long balanceTotal;
 
-    Accounts(OpenBatch batch, long hashSeed) {
+    Accounts(OpenBatch batch, Rules rules, Reserves reserves, long hashSeed) {
         this.batch = batch;
+        this.rules = rules;
+        this.reserves = reserves;
         rowsByKey = new RowIndex(hashSeed);
     }
 
@@ -43,29 +53,71 @@ final class Accounts {
                 .reduce(0, Accounts::addSaturated);
     }
 
+    long getDebtTotal() {
+        return debtsByPayer.keySet().stream().mapToLong(this::getDebt).reduce(0, Accounts::addSaturated);
+    }
+
     /** Adds two non-negative amounts. Debts and claims, unlike balances, are not bounded by the money supply. */
     static long addSaturated(long first, long second) {
         return first + Math.min(second, Long.MAX_VALUE - first);
     }
 
+    long getReservedAmount(PublicKey account) {
+        return reserves.getTotal(findRow(account));
+    }
+
+    long getNextReleaseHeight(PublicKey account) {
+        return reserves.getNextReleaseHeight(findRow(account));
+    }
+
     void credit(PublicKey account, long amount) {
-        int row = findRow(account);
-        if (row == RowIndex.NO_ROW) {
-            row = rowCount++;
-            table.setHash(row, KEY, account.point());
-            rowsByKey.add(account.point().word0(), row);
-        }
-        addToBalance(row, amount);
+        addToBalance(getOrCreateRow(account), amount);
         payDebts(account);
     }
 
-    /** Debits a positive {@code amount}, or returns false if the balance is lower. */
+    void creditReserve(Credit.ToReserve credit) {
+        int row = getOrCreateRow(credit.account());
+        addToBalance(row, credit.amount());
+        reserves.add(row, credit.amount(), credit.releaseHeight());
+    }
+
+    /** Debits a positive {@code amount}, or returns false if the available balance is lower. */
     boolean tryDebit(PublicKey account, long amount) {
-        if (getBalance(account) < amount) {
+        if (getAvailableAmount(account) < amount) {
             return false;
         }
         addToBalance(findRow(account), -amount);
         return true;
+    }
+
+    Decision hold(Command.HoldFunds hold) {
+        Long releaseHeight = reserves.findHoldReleaseHeight(hold.holdId());
+        if (releaseHeight == null) {
+            if (getAvailableAmount(hold.account()) < hold.amount()) {
+                return batch.decide(Outcome.INSUFFICIENT_FUNDS);
+            }
+            releaseHeight = batch.getHeight() + HOLD_BATCHES;
+            reserves.addHold(hold.holdId(), findRow(hold.account()), hold.amount(), releaseHeight);
+        }
+        return new Decision(Outcome.APPLIED, releaseHeight);
+    }
+
+    void payFundedRefund(Credit.FundedRefund refund) {
+        Credit.RefundRequest request = refund.request();
+        reserves.add(findRow(request.payer()), -request.amount(), refund.releaseHeight());
+        payRefund(request, request.amount());
+    }
+
+    /** Requires that all credits of batch {@code height} have arrived. */
+    void releaseReserves(long height) {
+        reserves.release(height, row -> payDebts(new PublicKey(table.getHash(row, KEY))));
+    }
+
+    /** Reports all debts to the partitions of their spends. It runs once, as the first batch of rules version 2 closes. */
+    void announceDebts() {
+        debtsByPayer.values().stream()
+                .flatMap(ArrayDeque::stream)
+                .forEach(debt -> batch.broadcast(new Credit.DebtNotice(debt.spendId(), debt.amount())));
     }
 
     void addDebt(Credit.RefundRequest request) {
@@ -84,7 +136,7 @@ final class Accounts {
                         .toList());
     }
 
-    /** Requires that the table is restored, and rebuilds the index from it. */
+    /** Requires that the table and the reserves are restored, and rebuilds the index from it. */
     void restore(ByteReader reader) {
         rowCount = SnapshotParts.readInt(reader);
         for (int row = 0; row < rowCount; row++) {
@@ -99,14 +151,14 @@ final class Accounts {
         if (debts == null) {
             return;
         }
-        while (!debts.isEmpty() && getBalance(payer) > 0) {
+        while (!debts.isEmpty() && getAvailableAmount(payer) > 0) {
             Credit.RefundRequest debt = debts.removeFirst();
-            long amount = Math.min(debt.amount(), getBalance(payer));
-            addToBalance(findRow(payer), -amount);
-            batch.addEntry(Entries.encodeRefundPayment(debt.spendId(), payer, debt.owner(), amount));
-            batch.recordMovement(payer, AccountMovement.of(AccountMovement.Kind.REFUND_PAID, amount, debt.spendId()));
-            batch.creditAccount(
-                    debt.owner(), AccountMovement.of(AccountMovement.Kind.REFUND_RECEIVED, amount, debt.spendId()));
+            long amount = Math.min(debt.amount(), getAvailableAmount(payer));
+            payRefund(debt, amount);
+            // Only a debt that has been announced, or that version 2 created, is known as one to its spend's partition.
+            if (rules.isVersion2(batch.getHeight() - 1)) {
+                batch.broadcast(new Credit.DebtNotice(debt.spendId(), -amount));
+            }
             if (amount < debt.amount()) {
                 debts.addFirst(new Credit.RefundRequest(debt.spendId(), payer, debt.owner(), debt.amount() - amount));
             }
@@ -114,6 +166,29 @@ final class Accounts {
         if (debts.isEmpty()) {
             debtsByPayer.remove(payer);
         }
+    }
+
+    private void payRefund(Credit.RefundRequest request, long amount) {
+        Hash spendId = request.spendId();
+        addToBalance(findRow(request.payer()), -amount);
+        batch.addEntry(Entries.encodeRefundPayment(spendId, request.payer(), request.owner(), amount));
+        batch.recordMovement(request.payer(), AccountMovement.of(AccountMovement.Kind.REFUND_PAID, amount, spendId));
+        batch.creditAccount(request.owner(), AccountMovement.of(AccountMovement.Kind.REFUND_RECEIVED, amount, spendId));
+    }
+
+    private long getAvailableAmount(PublicKey account) {
+        int row = findRow(account);
+        return row == RowIndex.NO_ROW ? 0 : table.get(row, BALANCE) - reserves.getTotal(row);
+    }
+
+    private int getOrCreateRow(PublicKey account) {
+        int row = findRow(account);
+        if (row == RowIndex.NO_ROW) {
+            row = rowCount++;
+            table.setHash(row, KEY, account.point());
+            rowsByKey.add(account.point().word0(), row);
+        }
+        return row;
     }
 
     private void addToBalance(int row, long delta) {

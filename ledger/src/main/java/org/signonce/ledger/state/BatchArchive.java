@@ -3,6 +3,7 @@ package org.signonce.ledger.state;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.LruCache;
@@ -54,6 +55,10 @@ public final class BatchArchive {
 
     /** The blocks of one export page; {@code nextCursor} is 0 on the last page. */
     public record BlockPage(List<ExportBlock> blocks, int nextCursor) {}
+
+    /** A sealed batch as the history file holds it. */
+    record Contents(
+            BatchHeader header, List<PartitionSummary> summaries, List<LeafPage> leafPages, long blockListPointer) {}
 
     private record Batch(
             SignedHeader sealedHeader,
@@ -154,6 +159,20 @@ public final class BatchArchive {
                 entry.spentCoins().amount());
     }
 
+    Contents readContents(long height) {
+        ByteReader reader = openBlob(batchPointers.getLong(Math.toIntExact(height)));
+        return new Contents(
+                BatchHeader.readFrom(reader),
+                SealedBatch.readSummaries(reader),
+                SnapshotParts.readAll(reader, LeafPage::readFrom),
+                reader.readVarint());
+    }
+
+    void visitBlocks(Contents contents, Consumer<ExportBlock> visitor) {
+        SnapshotParts.readPointers(openBlob(contents.blockListPointer()))
+                .forEach((long pointer) -> visitor.accept(ExportBlock.readFrom(openBlob(pointer))));
+    }
+
     /** Appends the next batch. */
     void append(List<PartitionSummary> summaries, List<LeafPage> leafPages, LongArrayList blockPointers) {
         BatchHeader header = SealedBatch.createHeader(parameters, batchPointers.size(), lastHeaderHash, summaries);
@@ -182,20 +201,17 @@ public final class BatchArchive {
     }
 
     private Batch loadBatch(long height) {
-        return batches.getOrLoad(batchPointers.getLong(Math.toIntExact(height)), pointer -> {
+        return batches.getOrLoad(batchPointers.getLong(Math.toIntExact(height)), _ -> {
             NetworkId networkId = parameters.networkId();
-            ByteReader reader = openBlob(pointer);
-            BatchHeader header = BatchHeader.readFrom(reader);
-            List<PartitionSummary> summaries = SealedBatch.readSummaries(reader);
-            List<LeafPage> leafPages = SnapshotParts.readAll(reader, LeafPage::readFrom);
+            Contents contents = readContents(height);
             return new Batch(
-                    SignedHeader.sign(networkId, header, SignedHeader.Status.SEALED, ledgerKey),
-                    SignedHeader.sign(networkId, header, SignedHeader.Status.CONFIRMED, ledgerKey),
-                    summaries,
-                    leafPages,
-                    LeafPage.buildTree(networkId, leafPages),
-                    SealedBatch.buildLockTree(networkId, summaries),
-                    reader.readVarint());
+                    SignedHeader.sign(networkId, contents.header(), SignedHeader.Status.SEALED, ledgerKey),
+                    SignedHeader.sign(networkId, contents.header(), SignedHeader.Status.CONFIRMED, ledgerKey),
+                    contents.summaries(),
+                    contents.leafPages(),
+                    LeafPage.buildTree(networkId, contents.leafPages()),
+                    SealedBatch.buildLockTree(networkId, contents.summaries()),
+                    contents.blockListPointer());
         });
     }
 

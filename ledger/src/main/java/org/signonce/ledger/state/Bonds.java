@@ -2,12 +2,15 @@ package org.signonce.ledger.state;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.api.ledger.AccountMovement;
+import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -18,12 +21,13 @@ import org.signonce.protocol.crypto.PublicKey;
  * The operators' bonds and the claims against them. They are all in one partition, because a claim against several
  * equivocators must not be paid more than once.
  *
- * <p>The first claim against a bond opens a window. When it ends, the bond pays what remains of each claim, in full or
- * pro rata. A later claim opens a new window for what is left of the bond.
+ * <p>The first claim against a bond opens a window. When it ends, the bond pays what remains of the priority claims, in
+ * full or pro rata. Only if it covered them does it pay the others. A later claim opens a new window for what is left.
  */
 final class Bonds {
     private static final class Bond {
         private final List<Hash> claimIds = new ArrayList<>();
+        private final BondShares shares = new BondShares();
         private long amount;
         private long paidAmount;
         private long windowStartMillis;
@@ -33,7 +37,7 @@ final class Bonds {
     private final Map<PublicKey, Bond> bondsByOperator = new LinkedHashMap<>();
 
     /** Each claim with its unpaid amount and the operators whose windows are still open. */
-    private final Map<Hash, Credit.Claim> claimsBySpendId = new LinkedHashMap<>();
+    private final Map<Hash, Credit.RankedClaim> claimsBySpendId = new LinkedHashMap<>();
 
     Bonds(OpenBatch batch) {
         this.batch = batch;
@@ -43,29 +47,72 @@ final class Bonds {
         return bondsByOperator.values().stream().mapToLong(bond -> bond.amount).sum();
     }
 
-    BondStatus getStatus(PublicKey operator, boolean isFrozen) {
-        Bond bond = bondsByOperator.getOrDefault(operator, new Bond());
-        long pendingAmount =
-                getClaims(bond).stream().mapToLong(Credit.Claim::amount).reduce(0, Accounts::addSaturated);
-        return new BondStatus(bond.amount, isFrozen, pendingAmount, bond.paidAmount);
+    long getAmount(PublicKey operator) {
+        return getBond(operator).amount;
     }
 
-    void add(PublicKey operator, long amount) {
-        getOrCreateBond(operator).amount += amount;
+    boolean hasPendingClaims(PublicKey operator) {
+        return !getClaims(getBond(operator)).isEmpty();
+    }
+
+    BondStatus getStatus(PublicKey operator, boolean isFrozen) {
+        Bond bond = getBond(operator);
+        return new BondStatus(bond.amount, isFrozen, sumSaturated(getClaims(bond).stream()), bond.paidAmount);
+    }
+
+    BondDetails getDetails(PublicKey operator, boolean isFrozen, long releasableHeight) {
+        Bond bond = getBond(operator);
+        List<BondDetails.Payer> payers = bond.shares.getReturns(operator, bond.amount).stream()
+                .sorted(Comparator.comparingLong(BondDetails.Payer::amount).reversed())
+                .limit(BondDetails.MAX_PAYERS)
+                .toList();
+        return new BondDetails(
+                getStatus(operator, isFrozen),
+                sumSaturated(getClaims(bond).stream().filter(Credit.RankedClaim::isPriority)),
+                releasableHeight,
+                payers);
+    }
+
+    void add(Credit.ToBond credit) {
+        Bond bond = getOrCreateBond(credit.operator());
+        bond.amount += credit.amount();
+        bond.shares.addUnattributed(credit.amount());
+    }
+
+    void add(Credit.BondPosting posting) {
+        Bond bond = getOrCreateBond(posting.operator());
+        bond.amount += posting.amount();
+        bond.shares.add(posting.payer(), posting.amount());
+    }
+
+    void addPayer(Credit.BondPayer payer) {
+        getOrCreateBond(payer.operator()).shares.addEarlierPosting(payer);
+    }
+
+    /** Requires that every partition's {@link Credit.BondPayer} messages have arrived. */
+    void attributeEarlierPostings() {
+        bondsByOperator.values().forEach(bond -> bond.shares.attributeEarlierPostings(bond.amount));
     }
 
     void release(Hash operationId, PublicKey operator) {
         Bond bond = getOrCreateBond(operator);
-        if (bond.amount > 0) {
-            batch.addEntry(Entries.encodeBondRelease(operationId, operator, bond.amount));
+        // Under rules version 1 no payer is known, so all of it goes to the operator.
+        for (BondDetails.Payer payer : bond.shares.getReturns(operator, bond.amount)) {
+            batch.addEntry(
+                    batch.isVersion2()
+                            ? Entries.encodeBondReturn(operationId, operator, payer.account(), payer.amount())
+                            : Entries.encodeBondRelease(operationId, operator, payer.amount()));
             batch.creditAccount(
-                    operator, AccountMovement.of(AccountMovement.Kind.BOND_RELEASED, bond.amount, operationId));
-            bond.amount = 0;
+                    payer.account(),
+                    AccountMovement.of(AccountMovement.Kind.BOND_RELEASED, payer.amount(), operationId));
         }
+        bond.amount = 0;
+        bond.shares.clear();
     }
 
-    void addClaim(Credit.Claim claim, long nowMillis) {
-        claimsBySpendId.put(claim.spendId(), claim);
+    void addClaim(Credit.RankedClaim ranked, long nowMillis) {
+        Credit.Claim claim = ranked.claim();
+        claimsBySpendId.put(claim.spendId(), ranked);
         for (PublicKey operator : claim.operators()) {
             Bond bond = getOrCreateBond(operator);
             if (bond.claimIds.isEmpty()) {
@@ -73,6 +120,12 @@ final class Bonds {
             }
             bond.claimIds.add(claim.spendId());
         }
+    }
+
+    void promoteClaim(Hash spendId) {
+        claimsBySpendId.computeIfPresent(
+                spendId,
+                (_, ranked) -> new Credit.RankedClaim(ranked.claim(), /* isPriority= */ true, ranked.releaseHeight()));
     }
 
     void cancelClaim(Hash spendId) {
@@ -90,17 +143,22 @@ final class Bonds {
 
     void save(ByteWriter writer) {
         writer.writeList(List.copyOf(claimsBySpendId.values())).writeVarint(bondsByOperator.size());
-        bondsByOperator.forEach((operator, bond) -> writer.write(operator)
-                .writeVarint(bond.amount)
-                .writeVarint(bond.paidAmount)
-                .writeVarint(bond.windowStartMillis)
-                .writeList(bond.claimIds));
+        bondsByOperator.forEach((operator, bond) -> {
+            writer.write(operator)
+                    .writeVarint(bond.amount)
+                    .writeVarint(bond.paidAmount)
+                    .writeVarint(bond.windowStartMillis)
+                    .writeList(bond.claimIds);
+            bond.shares.save(writer);
+        });
     }
 
-    void restore(ByteReader reader) {
+    void restore(ByteReader reader, boolean isFirstRelease) {
         SnapshotParts.readEach(reader, () -> {
-            Credit.Claim claim = (Credit.Claim) Credit.readFrom(reader);
-            claimsBySpendId.put(claim.spendId(), claim);
+            Credit credit = Credit.readFrom(reader);
+            Credit.RankedClaim ranked =
+                    isFirstRelease ? ((Credit.Claim) credit).toRanked() : (Credit.RankedClaim) credit;
+            claimsBySpendId.put(ranked.claim().spendId(), ranked);
         });
         SnapshotParts.readEach(reader, () -> {
             Bond bond = getOrCreateBond(PublicKey.readFrom(reader));
@@ -108,26 +166,47 @@ final class Bonds {
             bond.paidAmount = reader.readVarint();
             bond.windowStartMillis = reader.readVarint();
             bond.claimIds.addAll(SnapshotParts.readAll(reader, Hash::readFrom));
+            if (isFirstRelease) {
+                // Version 1 never releases a bond that has paid a claim, so this was posted since the last release.
+                bond.shares.addUnattributed(Accounts.addSaturated(bond.amount, bond.paidAmount));
+            } else {
+                bond.shares.restore(reader);
+            }
         });
     }
 
     private void payClaims(PublicKey operator, Bond bond) {
-        List<Credit.Claim> claims = getClaims(bond);
+        List<Credit.RankedClaim> claims = getClaims(bond);
+        long initialAmount = bond.amount;
+        // What rounding leaves of a bond that is too small for the priority claims does not go to the others.
+        long unclaimedAmount = payRank(
+                operator,
+                bond,
+                claims.stream().filter(Credit.RankedClaim::isPriority).toList(),
+                initialAmount);
+        payRank(
+                operator,
+                bond,
+                claims.stream().filter(ranked -> !ranked.isPriority()).toList(),
+                unclaimedAmount);
+        bond.shares.scale(bond.amount, initialAmount);
+        bond.claimIds.clear();
+    }
+
+    /** Shares {@code budget} among {@code claims}, and returns the part of it that exceeds their sum. */
+    private long payRank(PublicKey operator, Bond bond, List<Credit.RankedClaim> claims, long budget) {
         BigInteger claimed = claims.stream()
-                .map(claim -> BigInteger.valueOf(claim.amount()))
+                .map(ranked -> BigInteger.valueOf(ranked.claim().amount()))
                 .reduce(BigInteger.ZERO, BigInteger::add);
-        BigInteger available = claimed.min(BigInteger.valueOf(bond.amount));
-        for (Credit.Claim claim : claims) {
+        BigInteger available = claimed.min(BigInteger.valueOf(budget));
+        for (Credit.RankedClaim ranked : claims) {
+            Credit.Claim claim = ranked.claim();
             long payment = BigInteger.valueOf(claim.amount())
                     .multiply(available)
                     .divide(claimed)
                     .longValueExact();
             if (payment > 0) {
-                bond.amount -= payment;
-                bond.paidAmount = Accounts.addSaturated(bond.paidAmount, payment);
-                batch.addEntry(Entries.encodeClaimPayment(claim.spendId(), operator, claim.payee(), payment));
-                batch.creditAccount(
-                        claim.payee(), AccountMovement.of(AccountMovement.Kind.CLAIM_PAID, payment, claim.spendId()));
+                payClaim(operator, bond, ranked, payment);
             }
             List<PublicKey> otherOperators = claim.operators().stream()
                     .filter(other -> !other.equals(operator))
@@ -135,19 +214,42 @@ final class Bonds {
             if (payment == claim.amount() || otherOperators.isEmpty()) {
                 claimsBySpendId.remove(claim.spendId());
             } else {
+                var rest = new Credit.Claim(claim.spendId(), claim.payee(), claim.amount() - payment, otherOperators);
                 claimsBySpendId.put(
-                        claim.spendId(),
-                        new Credit.Claim(claim.spendId(), claim.payee(), claim.amount() - payment, otherOperators));
+                        claim.spendId(), new Credit.RankedClaim(rest, ranked.isPriority(), ranked.releaseHeight()));
             }
         }
-        bond.claimIds.clear();
+        return budget - available.longValueExact();
     }
 
-    private List<Credit.Claim> getClaims(Bond bond) {
+    private void payClaim(PublicKey operator, Bond bond, Credit.RankedClaim ranked, long payment) {
+        Credit.Claim claim = ranked.claim();
+        bond.amount -= payment;
+        bond.paidAmount = Accounts.addSaturated(bond.paidAmount, payment);
+        batch.addEntry(Entries.encodeClaimPayment(claim.spendId(), operator, claim.payee(), payment));
+        batch.creditAccount(
+                claim.payee(),
+                new StoredMovement.Inline(
+                        AccountMovement.of(AccountMovement.Kind.CLAIM_PAID, payment, claim.spendId())),
+                ranked.releaseHeight());
+        if (batch.isVersion2()) {
+            batch.broadcast(new Credit.ClaimPaymentNotice(claim.spendId(), claim.payee(), payment));
+        }
+    }
+
+    private static long sumSaturated(Stream<Credit.RankedClaim> claims) {
+        return claims.mapToLong(ranked -> ranked.claim().amount()).reduce(0, Accounts::addSaturated);
+    }
+
+    private List<Credit.RankedClaim> getClaims(Bond bond) {
         return bond.claimIds.stream()
                 .map(claimsBySpendId::get)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private Bond getBond(PublicKey operator) {
+        return bondsByOperator.getOrDefault(operator, new Bond());
     }
 
     private Bond getOrCreateBond(PublicKey operator) {

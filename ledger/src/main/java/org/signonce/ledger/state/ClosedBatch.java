@@ -81,9 +81,10 @@ public final class ClosedBatch {
         long value = credit.getValue();
         totals = new Totals(
                 totals.issued(),
-                totals.accounts() + (credit instanceof Credit.ToAccount ? value : 0),
+                totals.accounts()
+                        + (credit instanceof Credit.ToAccount || credit instanceof Credit.ToReserve ? value : 0),
                 totals.locks() + (credit instanceof Credit.NewLock ? value : 0),
-                totals.bonds() + (credit instanceof Credit.ToBond ? value : 0),
+                totals.bonds() + (credit instanceof Credit.ToBond || credit instanceof Credit.BondPosting ? value : 0),
                 totals.netSent() - value);
     }
 

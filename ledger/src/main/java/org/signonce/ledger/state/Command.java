@@ -8,6 +8,7 @@ import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -26,11 +27,15 @@ import org.signonce.runtime.directory.NetworkDirectory;
 public sealed interface Command extends Encodable {
     Codec<Command> CODEC = Codec.of(Command::readFrom);
 
+    /** A command that the ledger issues itself. It has no decision, and is always logged. */
+    sealed interface Control extends Command {}
+
     private static Command readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
             case Genesis.TAG -> Genesis.readFields(reader);
-            case SettleCertificates.TAG -> SettleCertificates.readFields(reader);
+            case SettleCertificates.TAG, SettleCertificates.ACQUIRER_TAG ->
+                SettleCertificates.readFields(reader, tag == SettleCertificates.ACQUIRER_TAG);
             case RunOperations.TAG -> RunOperations.readFields(reader);
             case RecordEvidence.TAG -> new RecordEvidence(Evidence.readFrom(reader));
             case RunReclaims.TAG -> new RunReclaims();
@@ -38,6 +43,11 @@ public sealed interface Command extends Encodable {
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
             case FinishBatch.TAG -> new FinishBatch();
             case SealBatch.TAG -> new SealBatch(SealedBatch.readSummaries(reader));
+            case ScheduleRules.TAG -> new ScheduleRules(reader.readVarint());
+            case SetWindows.TAG -> new SetWindows(reader.readVarint(), reader.readVarint());
+            case StakeGenesisBonds.TAG -> new StakeGenesisBonds(reader.readVarint());
+            case HoldFunds.TAG -> HoldFunds.readFields(reader);
+            case RunHeldRefund.TAG -> new RunHeldRefund(SignedOperation.readFrom(reader), reader.readVarint());
             default -> throw new DecodeException("unknown ledger command tag " + tag);
         };
     }
@@ -52,7 +62,7 @@ public sealed interface Command extends Encodable {
      *
      * @param layoutHash covers the network's parameters, genesis committees and partition count, and this partition's index
      */
-    record Genesis(Hash layoutHash, List<PublicKey> operators) implements Command {
+    record Genesis(Hash layoutHash, List<PublicKey> operators) implements Control {
         private static final int TAG = 1;
         private static final int LOG_VERSION = 1;
         private static final Domain LAYOUT_DOMAIN = new Domain("ledger/layout");
@@ -101,23 +111,33 @@ public sealed interface Command extends Encodable {
      *
      * @param spends the decoded spends of {@code encodedBundle}
      * @param voterMasks for each certificate, the members with a valid vote, or 0 if it failed verification
+     * @param isFromAcquirer whether an authenticated gateway submitted the bundle
      */
-    record SettleCertificates(byte[] encodedBundle, List<SignedSpend> spends, int[] voterMasks) implements Command {
+    record SettleCertificates(byte[] encodedBundle, List<SignedSpend> spends, int[] voterMasks, boolean isFromAcquirer)
+            implements Command {
         private static final int TAG = 2;
+        private static final int ACQUIRER_TAG = 10;
 
-        private static SettleCertificates readFields(ByteReader reader) {
+        private static SettleCertificates readFields(ByteReader reader, boolean isFromAcquirer) {
             byte[] encodedBundle = readPayload(reader);
             List<SignedSpend> spends =
                     CertificateBundle.readSpends(new ByteReader(reader.getNetworkId(), encodedBundle));
             int[] voterMasks = new int[spends.size()];
             Arrays.setAll(voterMasks, _ -> SnapshotParts.readInt(reader));
-            return new SettleCertificates(encodedBundle, spends, voterMasks);
+            return new SettleCertificates(encodedBundle, spends, voterMasks, isFromAcquirer);
+        }
+
+        public SettleCertificates markFromAcquirer() {
+            return new SettleCertificates(encodedBundle, spends, voterMasks, true);
         }
 
         /** Returns the certificates of the bundle that an encoded {@code SettleCertificates} command holds. */
         public static List<Certificate> readCertificates(NetworkId networkId, byte[] encodedCommand) {
             ByteReader reader = new ByteReader(networkId, encodedCommand);
-            reader.expectVersion("certificate command", TAG);
+            int tag = reader.readByte();
+            if (tag != TAG && tag != ACQUIRER_TAG) {
+                throw new DecodeException("the command with tag=%d holds no certificates".formatted(tag));
+            }
             return CertificateBundle.CODEC
                     .decode(networkId, readPayload(reader))
                     .certificates();
@@ -125,7 +145,7 @@ public sealed interface Command extends Encodable {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(TAG).writeBytes(encodedBundle);
+            writer.writeByte(isFromAcquirer ? ACQUIRER_TAG : TAG).writeBytes(encodedBundle);
             for (int voterMask : voterMasks) {
                 writer.writeVarint(voterMask);
             }
@@ -157,7 +177,7 @@ public sealed interface Command extends Encodable {
     }
 
     /** Runs a bounded number of the reclaims that are due in the open batch, which is about to close. */
-    record RunReclaims() implements Command {
+    record RunReclaims() implements Control {
         private static final int TAG = 5;
 
         @Override
@@ -167,7 +187,7 @@ public sealed interface Command extends Encodable {
     }
 
     /** Ends the operations of batch {@code height} and opens the next batch. No reclaim may be due. */
-    record CloseBatch(long height, long claimWindowMillis) implements Command {
+    record CloseBatch(long height, long claimWindowMillis) implements Control {
         private static final int TAG = 6;
 
         @Override
@@ -177,7 +197,7 @@ public sealed interface Command extends Encodable {
     }
 
     /** The next page of credits that partition {@code source} sent in the closed batch. */
-    record ApplyCredits(int source, byte[] entries) implements Command {
+    record ApplyCredits(int source, byte[] entries) implements Control {
         private static final int TAG = 7;
 
         @Override
@@ -187,7 +207,7 @@ public sealed interface Command extends Encodable {
     }
 
     /** States that the closed batch has received all its credits, which fixes this partition's summary. */
-    record FinishBatch() implements Command {
+    record FinishBatch() implements Control {
         private static final int TAG = 8;
 
         @Override
@@ -197,12 +217,80 @@ public sealed interface Command extends Encodable {
     }
 
     /** Seals the closed batch. The header is a function of the summaries of all partitions. */
-    record SealBatch(List<PartitionSummary> summaries) implements Command {
+    record SealBatch(List<PartitionSummary> summaries) implements Control {
         private static final int TAG = 9;
 
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeList(summaries);
+        }
+    }
+
+    /** Starts rules version 2 with batch {@code height}. The first release cannot read a log that holds this command. */
+    record ScheduleRules(long height) implements Control {
+        private static final int TAG = 11;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(height);
+        }
+    }
+
+    /** Sets the reversal window from the next batch on, and the grace period of replaced reversal keys. */
+    record SetWindows(long reversalWindowMillis, long gracePeriodMillis) implements Control {
+        private static final int TAG = 12;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(reversalWindowMillis).writeVarint(gracePeriodMillis);
+        }
+    }
+
+    /** Sets a new network's minimum bond, and issues that amount into the bond of each genesis operator. */
+    record StakeGenesisBonds(long minBond) implements Control {
+        private static final int TAG = 13;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(minBond);
+        }
+    }
+
+    /** Reserves available balance for a late refund. The decision's height is the batch at whose end the hold expires. */
+    record HoldFunds(Hash holdId, PublicKey account, long amount) implements Command {
+        private static final int TAG = 14;
+
+        private static final Domain ID_DOMAIN = new Domain("ledger/hold");
+
+        public static HoldFunds readFrom(ByteReader reader) {
+            reader.expectVersion("hold command", TAG);
+            return readFields(reader);
+        }
+
+        private static HoldFunds readFields(ByteReader reader) {
+            return new HoldFunds(Hash.readFrom(reader), PublicKey.readFrom(reader), reader.readVarint());
+        }
+
+        /** The ID does not depend on the signer, so all attempts at one refund share one hold. */
+        public static HoldFunds forRefund(NetworkId networkId, Operation.Refund refund, long nonce) {
+            Hash holdId =
+                    networkId.hash(ID_DOMAIN, new ByteWriter().write(refund).writeLong(nonce));
+            return new HoldFunds(holdId, refund.spend().payee().key(), refund.amount());
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(holdId).write(account).writeVarint(amount);
+        }
+    }
+
+    /** A verified late refund whose amount the payee's partition holds until the end of batch {@code releaseHeight}. */
+    record RunHeldRefund(SignedOperation refund, long releaseHeight) implements Command {
+        private static final int TAG = 15;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(refund).writeVarint(releaseHeight);
         }
     }
 }

@@ -2,6 +2,7 @@ package org.signonce.ledger.state;
 
 import java.util.List;
 import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.Operation;
@@ -20,7 +21,20 @@ sealed interface Credit extends Encodable {
             case ToAccount credit -> credit.amount();
             case NewLock credit -> credit.lock().amount();
             case ToBond credit -> credit.amount();
-            case RefundRequest _, Claim _, ClaimCancellation _, Conviction _, Registration _ -> 0;
+            case ToReserve credit -> credit.amount();
+            case BondPosting credit -> credit.amount();
+            case RefundRequest _,
+                    Claim _,
+                    ClaimCancellation _,
+                    Conviction _,
+                    Registration _,
+                    FundedRefund _,
+                    RankedClaim _,
+                    ClaimPromotion _,
+                    ClaimPaymentNotice _,
+                    DebtNotice _,
+                    Policy _,
+                    BondPayer _ -> 0;
         };
     }
 
@@ -30,21 +44,32 @@ sealed interface Credit extends Encodable {
             case ToAccount.TAG -> new ToAccount(PublicKey.readFrom(reader), reader.readVarint());
             case NewLock.TAG -> new NewLock(Lock.readFrom(reader));
             case ToBond.TAG -> new ToBond(PublicKey.readFrom(reader), reader.readVarint());
-            case RefundRequest.TAG ->
-                new RefundRequest(
-                        Hash.readFrom(reader),
-                        PublicKey.readFrom(reader),
-                        PublicKey.readFrom(reader),
-                        reader.readVarint());
-            case Claim.TAG ->
-                new Claim(
-                        Hash.readFrom(reader),
-                        PublicKey.readFrom(reader),
-                        reader.readVarint(),
-                        SnapshotParts.readAll(reader, PublicKey::readFrom));
+            case RefundRequest.TAG -> RefundRequest.readFields(reader);
+            case Claim.TAG -> Claim.readFields(reader);
             case ClaimCancellation.TAG -> new ClaimCancellation(Hash.readFrom(reader));
             case Conviction.TAG -> new Conviction(Evidence.readFrom(reader));
             case Registration.TAG -> new Registration(PublicKey.readFrom(reader), Operation.readFrom(reader));
+            case ToReserve.TAG -> new ToReserve(PublicKey.readFrom(reader), reader.readVarint(), reader.readVarint());
+            case BondPosting.TAG ->
+                new BondPosting(PublicKey.readFrom(reader), PublicKey.readFrom(reader), reader.readVarint());
+            case FundedRefund.TAG -> new FundedRefund(RefundRequest.readFields(reader), reader.readVarint());
+            case RankedClaim.TAG ->
+                new RankedClaim(Claim.readFields(reader), reader.readBoolean(), reader.readVarint());
+            case ClaimPromotion.TAG -> new ClaimPromotion(Hash.readFrom(reader));
+            case ClaimPaymentNotice.TAG ->
+                new ClaimPaymentNotice(Hash.readFrom(reader), PublicKey.readFrom(reader), reader.readVarint());
+            case DebtNotice.TAG -> new DebtNotice(Hash.readFrom(reader), reader.readLong());
+            case Policy.TAG ->
+                new Policy(
+                        SnapshotParts.readInt(reader),
+                        reader.readVarint(),
+                        SnapshotParts.readAll(reader, Committee::readId));
+            case BondPayer.TAG ->
+                new BondPayer(
+                        PublicKey.readFrom(reader),
+                        PublicKey.readFrom(reader),
+                        reader.readVarint(),
+                        reader.readVarint());
             default -> throw new DecodeException("unknown credit tag " + tag);
         };
     }
@@ -80,9 +105,18 @@ sealed interface Credit extends Encodable {
     record RefundRequest(Hash spendId, PublicKey payer, PublicKey owner, long amount) implements Credit {
         private static final int TAG = 35;
 
+        private static RefundRequest readFields(ByteReader reader) {
+            return new RefundRequest(
+                    Hash.readFrom(reader), PublicKey.readFrom(reader), PublicKey.readFrom(reader), reader.readVarint());
+        }
+
+        private void writeFields(ByteWriter writer) {
+            writer.write(spendId).write(payer).write(owner).writeVarint(amount);
+        }
+
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(TAG).write(spendId).write(payer).write(owner).writeVarint(amount);
+            writeFields(writer.writeByte(TAG));
         }
     }
 
@@ -90,13 +124,26 @@ sealed interface Credit extends Encodable {
     record Claim(Hash spendId, PublicKey payee, long amount, List<PublicKey> operators) implements Credit {
         private static final int TAG = 36;
 
+        private static Claim readFields(ByteReader reader) {
+            return new Claim(
+                    Hash.readFrom(reader),
+                    PublicKey.readFrom(reader),
+                    reader.readVarint(),
+                    SnapshotParts.readAll(reader, PublicKey::readFrom));
+        }
+
+        private void writeFields(ByteWriter writer) {
+            writer.write(spendId).write(payee).writeVarint(amount).writeList(operators);
+        }
+
+        /** A claim under rules version 1 has no rank, and no later claim may displace it. */
+        RankedClaim toRanked() {
+            return new RankedClaim(this, /* isPriority= */ true, 0);
+        }
+
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(TAG)
-                    .write(spendId)
-                    .write(payee)
-                    .writeVarint(amount)
-                    .writeList(operators);
+            writeFields(writer.writeByte(TAG));
         }
     }
 
@@ -125,6 +172,105 @@ sealed interface Credit extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(signer).write(operation);
+        }
+    }
+
+    /** A credit that the account cannot move until the end of batch {@code releaseHeight}. */
+    record ToReserve(PublicKey account, long amount, long releaseHeight) implements Credit {
+        private static final int TAG = 40;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(account).writeVarint(amount).writeVarint(releaseHeight);
+        }
+    }
+
+    /** A credit to a bond, which returns to {@code payer}. */
+    record BondPosting(PublicKey operator, PublicKey payer, long amount) implements Credit {
+        private static final int TAG = 41;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(operator).write(payer).writeVarint(amount);
+        }
+    }
+
+    /** A refund that the payer's reserve with this {@code releaseHeight} is certain to cover. */
+    record FundedRefund(RefundRequest request, long releaseHeight) implements Credit {
+        private static final int TAG = 42;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            request.writeFields(writer.writeByte(TAG));
+            writer.writeVarint(releaseHeight);
+        }
+    }
+
+    /** A claim with its rank. What bonds pay of it is reserved until the end of batch {@code releaseHeight}. */
+    record RankedClaim(Claim claim, boolean isPriority, long releaseHeight) implements Credit {
+        private static final int TAG = 43;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            claim.writeFields(writer.writeByte(TAG));
+            writer.writeBoolean(isPriority).writeVarint(releaseHeight);
+        }
+    }
+
+    /** Gives priority to a claim that an acquirer has submitted after somebody else. */
+    record ClaimPromotion(Hash spendId) implements Credit {
+        private static final int TAG = 44;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(spendId);
+        }
+    }
+
+    /** Tells the spend's partition what a bond has paid of its claim. */
+    record ClaimPaymentNotice(Hash spendId, PublicKey payee, long amount) implements Credit {
+        private static final int TAG = 45;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(spendId).write(payee).writeVarint(amount);
+        }
+    }
+
+    /** Tells the spend's partition of a payment of its refund debt ({@code change < 0}), or of a debt of version 1. */
+    record DebtNotice(Hash spendId, long change) implements Credit {
+        private static final int TAG = 46;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(spendId).writeLong(change);
+        }
+    }
+
+    /** The requirements for committees, and those in which a member's bond is below {@code minBond}. */
+    record Policy(int minQuorumOverlap, long minBond, List<Integer> underbondedCommitteeIds) implements Credit {
+        private static final int TAG = 47;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG)
+                    .writeVarint(minQuorumOverlap)
+                    .writeVarint(minBond)
+                    .writeList(underbondedCommitteeIds, (output, id) -> output.writeVarint(id));
+        }
+    }
+
+    /** Names the payer of a bond that was posted in batch {@code height}, under rules version 1. */
+    record BondPayer(PublicKey operator, PublicKey payer, long amount, long height) implements Credit {
+        private static final int TAG = 48;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG)
+                    .write(operator)
+                    .write(payer)
+                    .writeVarint(amount)
+                    .writeVarint(height);
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.signonce.ledger.state;
 
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteWriter;
@@ -9,6 +10,9 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** The encodings of the entries in a batch's operation section; docs/protocol/ledger.md specifies them. */
 final class Entries {
+    static final int BOND_POSTING_TAG = 5;
+    static final int CLAIM_PAYMENT_TAG = 10;
+
     private Entries() {}
 
     /** Appends {@code entry} with its length prefix; {@code scratch} is overwritten. */
@@ -39,7 +43,7 @@ final class Entries {
     }
 
     static Encodable encodeBondPosting(Hash operationId, PublicKey payer, PublicKey operator, long amount) {
-        return encodeMovement(5, operationId, payer, operator, amount);
+        return encodeMovement(BOND_POSTING_TAG, operationId, payer, operator, amount);
     }
 
     static Encodable encodeReversal(Outcome outcome, long refundAmount, Spend spend) {
@@ -61,11 +65,28 @@ final class Entries {
     }
 
     static Encodable encodeClaimPayment(Hash spendId, PublicKey operator, PublicKey payee, long amount) {
-        return encodeMovement(10, spendId, operator, payee, amount);
+        return encodeMovement(CLAIM_PAYMENT_TAG, spendId, operator, payee, amount);
     }
 
     static Encodable encodeBondRelease(Hash operationId, PublicKey operator, long amount) {
         return writer -> writer.writeByte(11).write(operationId).write(operator).writeVarint(amount);
+    }
+
+    static Encodable encodeGenesisBond(PublicKey payer, PublicKey operator, long amount) {
+        return writer -> writer.writeByte(12).write(payer).write(operator).writeVarint(amount);
+    }
+
+    static Encodable encodePartialPayment(Hash spendId, PublicKey account, Hash lockId, IntervalSet coins) {
+        return writer ->
+                writer.writeByte(13).write(spendId).write(account).write(lockId).write(coins);
+    }
+
+    static Encodable encodeBondReturn(Hash operationId, PublicKey operator, PublicKey payer, long amount) {
+        return encodeMovement(14, operationId, operator, payer, amount);
+    }
+
+    static Encodable encodeClaimRefund(Credit.RefundRequest request) {
+        return encodeMovement(15, request.spendId(), request.payer(), request.owner(), request.amount());
     }
 
     private static Encodable encodeMovement(int tag, Hash id, PublicKey source, PublicKey target, long amount) {

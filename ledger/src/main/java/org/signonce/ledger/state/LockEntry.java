@@ -12,7 +12,7 @@ import org.signonce.protocol.codec.Encodable;
  * A copy of one lock's state.
  *
  * @param row the lock's row while it is live, otherwise {@link RowIndex#NO_ROW}
- * @param hasSpendNotes whether a spend whose first input is this lock may have a {@link SpendNote}
+ * @param hasSpendAnnotations whether a spend whose first input is this lock may have a {@link SpendAnnotation}
  */
 record LockEntry(
         int row,
@@ -23,7 +23,7 @@ record LockEntry(
         SpentCoins spentCoins,
         SpendHistory.Cursor historyCursor,
         LockStatus.State state,
-        boolean hasSpendNotes)
+        boolean hasSpendAnnotations)
         implements Encodable {
     /** Reads a closed lock. */
     static LockEntry readFrom(ByteReader reader) {

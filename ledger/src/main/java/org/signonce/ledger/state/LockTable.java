@@ -45,7 +45,7 @@ final class LockTable {
 
     private static final int LIVE = 1;
     private static final int RECLAIM_QUEUED = 2;
-    private static final int HAS_SPEND_NOTES = 4;
+    private static final int HAS_SPEND_ANNOTATIONS = 4;
     private static final long FRAGMENTED = -1;
 
     private final LongTable definitions = new LongTable(DEFINITION_COLUMNS);
@@ -169,7 +169,7 @@ final class LockTable {
                         new SpendHistory.Subtree(states.get(row, LEAF_START), lastLeaf >>> 8, (int) (lastLeaf & 0xff)),
                         states.get(row, ROOT_POINTER)),
                 isReclaimQueued(row) ? LockStatus.State.RECLAIM_QUEUED : LockStatus.State.OPEN,
-                hasFlag(row, HAS_SPEND_NOTES));
+                hasFlag(row, HAS_SPEND_ANNOTATIONS));
     }
 
     /** Marks the coins of {@code input} as spent in the live lock {@code entry}, and closes it if none remain. */
@@ -200,8 +200,8 @@ final class LockTable {
         queuedReclaimCount++;
     }
 
-    void markSpendNotes(int row) {
-        setFlag(row, HAS_SPEND_NOTES);
+    void markSpendAnnotations(int row) {
+        setFlag(row, HAS_SPEND_ANNOTATIONS);
     }
 
     /** Moves a live lock to the history index and returns its unspent amount. */

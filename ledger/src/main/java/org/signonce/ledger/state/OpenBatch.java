@@ -8,7 +8,6 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -43,14 +42,20 @@ final class OpenBatch {
     /** By the row of the account in {@link #accountHistory}. */
     private final Int2LongLinkedOpenHashMap pendingAccountCredits = new Int2LongLinkedOpenHashMap();
 
+    /** Like {@link #pendingAccountCredits}, for the credits that are reserved until {@link #windowEndHeight}. */
+    private final Int2LongLinkedOpenHashMap pendingReservedCredits = new Int2LongLinkedOpenHashMap();
+
+    private final Rules rules;
     private final List<ByteWriter> pendingPages;
     private List<LongArrayList> pagePointersByTarget;
     private EntrySection section;
     private long height = 1;
     private long netSent;
+    private long windowEndHeight;
 
-    OpenBatch(LedgerRouting routing, HistoryFile history, AccountHistory accountHistory) {
+    OpenBatch(LedgerRouting routing, HistoryFile history, AccountHistory accountHistory, Rules rules) {
         this.routing = routing;
+        this.rules = rules;
         this.parameters = routing.directory().parameters();
         this.history = history;
         this.accountHistory = accountHistory;
@@ -67,6 +72,15 @@ final class OpenBatch {
 
     long getTimeMillis() {
         return parameters.getBatchTimeMillis(height);
+    }
+
+    boolean isVersion2() {
+        return rules.isVersion2(height);
+    }
+
+    /** Returns the last batch of the reversal window of this batch's payments, or 0 if they have none. */
+    long getWindowEndHeight() {
+        return windowEndHeight;
     }
 
     Decision decide(Outcome outcome) {
@@ -89,31 +103,45 @@ final class OpenBatch {
         }
     }
 
-    /** Stores the entries added since the last call as one block. */
+    /** Stores the entries added since the last flush as one block. */
     void flushEntries() {
         if (pendingEntries.size() > 0) {
-            flushEntries(ExportBlock.INLINE, pendingEntries.toByteArray());
+            flushBlock(ExportBlock.INLINE, pendingEntries.toByteArray());
         }
     }
 
-    /** Stores the entries added since the last call as a reference to the command at {@code logPosition}. */
-    void flushEntries(long logPosition, byte[] data) {
-        section.add(new ExportBlock(pendingEntries.size(), logPosition, data), pendingEntries.getBuffer());
-        pendingEntries.reset();
+    /** Stores the spend entries added since the last flush as a reference to the command at {@code logPosition}. */
+    void flushSpendEntries(long logPosition, byte[] outcomeIds) {
+        if (pendingEntries.size() > 0) {
+            flushBlock(logPosition, outcomeIds);
+        }
     }
 
     /** Records a change that the caller has applied to a local account. */
     void recordMovement(PublicKey account, AccountMovement movement) {
-        accountHistory.add(account, height, new StoredMovement.Inline(movement));
+        recordMovement(account, new StoredMovement.Inline(movement));
+    }
+
+    void recordMovement(PublicKey account, StoredMovement movement) {
+        accountHistory.add(account, height, movement);
     }
 
     void creditAccount(PublicKey account, AccountMovement movement) {
-        creditAccount(account, new StoredMovement.Inline(movement));
+        creditAccount(account, new StoredMovement.Inline(movement), 0);
     }
 
-    void creditAccount(PublicKey account, StoredMovement movement) {
-        pendingAccountCredits.addTo(accountHistory.add(account, height, movement), movement.getSignedAmount());
-        if (pendingAccountCredits.size() >= MAX_PENDING_ACCOUNTS) {
+    /** Sends a credit that stays reserved until the end of batch {@code releaseHeight}, unless that has passed. */
+    void creditAccount(PublicKey account, StoredMovement movement, long releaseHeight) {
+        int row = accountHistory.add(account, height, movement);
+        long amount = movement.getSignedAmount();
+        if (releaseHeight < height) {
+            pendingAccountCredits.addTo(row, amount);
+        } else if (releaseHeight == windowEndHeight) {
+            pendingReservedCredits.addTo(row, amount);
+        } else {
+            sendToReserve(account, amount, releaseHeight);
+        }
+        if (pendingAccountCredits.size() + pendingReservedCredits.size() >= MAX_PENDING_ACCOUNTS) {
             flushAccountCredits();
         }
     }
@@ -122,9 +150,17 @@ final class OpenBatch {
         send(routing.getLockPartition(lock.committeeId(), lock.owner()), new Credit.NewLock(lock));
     }
 
-    void requestRefund(Spend spend, long amount) {
-        PublicKey payer = spend.payee().key();
-        send(routing.getAccountPartition(payer), new Credit.RefundRequest(spend.id(), payer, spend.owner(), amount));
+    void requestRefund(Credit.RefundRequest request) {
+        send(routing.getAccountPartition(request.payer()), request);
+    }
+
+    /** Sends the payer's pending reserved credits first, because they may be what funds the refund. */
+    void requestFundedRefund(Credit.RefundRequest request, long releaseHeight) {
+        long pendingAmount = pendingReservedCredits.remove(accountHistory.findRow(request.payer()));
+        if (pendingAmount > 0) {
+            sendToReserve(request.payer(), pendingAmount, windowEndHeight);
+        }
+        send(routing.getAccountPartition(request.payer()), new Credit.FundedRefund(request, releaseHeight));
     }
 
     void sendToBonds(Credit credit) {
@@ -148,6 +184,7 @@ final class OpenBatch {
         section = new EntrySection(parameters.networkId(), history);
         pagePointersByTarget = createPointerLists();
         height++;
+        windowEndHeight = rules.getWindowEndHeight(height);
         return closure;
     }
 
@@ -156,9 +193,16 @@ final class OpenBatch {
         writer.writeVarint(height).writeLong(netSent);
     }
 
+    /** Requires that the rules are restored. */
     void restore(ByteReader reader) {
         height = reader.readVarint();
         netSent = reader.readLong();
+        windowEndHeight = rules.getWindowEndHeight(height);
+    }
+
+    private void flushBlock(long logPosition, byte[] data) {
+        section.add(new ExportBlock(pendingEntries.size(), logPosition, data), pendingEntries.getBuffer());
+        pendingEntries.reset();
     }
 
     private void send(int target, Credit credit) {
@@ -175,6 +219,15 @@ final class OpenBatch {
             send(routing.getAccountPartition(account), new Credit.ToAccount(account, entry.getLongValue()));
         });
         pendingAccountCredits.clear();
+        pendingReservedCredits
+                .int2LongEntrySet()
+                .fastForEach(entry -> sendToReserve(
+                        accountHistory.getAccount(entry.getIntKey()), entry.getLongValue(), windowEndHeight));
+        pendingReservedCredits.clear();
+    }
+
+    private void sendToReserve(PublicKey account, long amount, long releaseHeight) {
+        send(routing.getAccountPartition(account), new Credit.ToReserve(account, amount, releaseHeight));
     }
 
     private void flushPage(int target) {

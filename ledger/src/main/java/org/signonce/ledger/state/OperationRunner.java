@@ -28,9 +28,12 @@ final class OperationRunner {
     private final Bonds bonds;
     private final RegistryReplica registry;
     private final Reversals reversals;
+    private final PolicyPublisher policy;
+    private final Rules rules;
+    private final BatchArchive archive;
     private long issuedTotal;
 
-    OperationRunner(LedgerRouting routing, PartitionData data) {
+    OperationRunner(LedgerRouting routing, PartitionData data, Reversals reversals, PolicyPublisher policy) {
         parameters = routing.directory().parameters();
         // Limiting each partition's share keeps every sum of balances within a long.
         maxIssuedTotal = Long.MAX_VALUE / 2 / routing.getPartitionCount();
@@ -41,7 +44,10 @@ final class OperationRunner {
         reclaims = data.reclaims();
         bonds = data.bonds();
         registry = data.registry();
-        reversals = new Reversals(parameters.networkId(), data.spends(), historyIndex, registry, batch);
+        rules = data.rules();
+        archive = data.archive();
+        this.reversals = reversals;
+        this.policy = policy;
     }
 
     long getIssuedTotal() {
@@ -61,8 +67,7 @@ final class OperationRunner {
                 runOnce(signed, /* recordsRefusal= */ true, () -> fundLocks(signed, funding));
             case Operation.PostBond posting ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
-            case Operation.Refund refund ->
-                runOnce(signed, /* recordsRefusal= */ false, () -> reversals.refund(signed, refund));
+            case Operation.Refund refund -> runRefund(signed, refund, 0);
             case Operation.RegisterReversalKey _ ->
                 runOnce(
                         signed,
@@ -77,10 +82,26 @@ final class OperationRunner {
                 runAsIssuer(signed, () -> registerOperator(signed, registration.operator()));
             case Operation.RegisterCommittee registration ->
                 runAsIssuer(signed, () -> registerCommittee(signed, registration.committee()));
-            case Operation.SetMinQuorumOverlap _, Operation.SetMinBond _ -> batch.decide(Outcome.INVALID_TERMS);
+            case Operation.SetMinQuorumOverlap(int quorumOverlap) ->
+                runAsIssuer(signed, () -> policy.setMinQuorumOverlap(quorumOverlap));
+            case Operation.SetMinBond(long amount) -> runAsIssuer(signed, () -> policy.setMinBond(amount));
             case Operation.RetireCommittee retirement ->
                 runAsIssuer(signed, () -> retireCommittee(signed, retirement.committeeId()));
         };
+    }
+
+    /** See {@link Reversals#refund}. */
+    Decision runRefund(SignedOperation signed, Operation.Refund refund, long holdReleaseHeight) {
+        return runOnce(signed, /* recordsRefusal= */ false, () -> reversals.refund(signed, refund, holdReleaseHeight));
+    }
+
+    void stakeGenesisBonds(long minBond) {
+        for (PublicKey operator : registry.getGenesisOperators()) {
+            issuedTotal += minBond;
+            batch.addEntry(Entries.encodeGenesisBond(parameters.issuerKey(), operator, minBond));
+            bonds.add(new Credit.BondPosting(operator, parameters.issuerKey(), minBond));
+        }
+        policy.setMinBond(minBond);
     }
 
     void save(ByteWriter writer) {
@@ -140,7 +161,7 @@ final class OperationRunner {
     }
 
     private Outcome fundLocks(SignedOperation signed, Operation.FundLocks funding) {
-        if (!funding.orders().stream().allMatch(order -> registry.permitsTerms(order.terms(), batch.getTimeMillis()))) {
+        if (!funding.orders().stream().allMatch(order -> registry.permitsTerms(order.terms()))) {
             return Outcome.INVALID_TERMS;
         }
         long amount = funding.getTotalAmount();
@@ -175,7 +196,10 @@ final class OperationRunner {
             return Outcome.INSUFFICIENT_FUNDS;
         }
         batch.addEntry(Entries.encodeBondPosting(signed.id(), signed.signer(), posting.operator(), posting.amount()));
-        batch.sendToBonds(new Credit.ToBond(posting.operator(), posting.amount()));
+        batch.sendToBonds(
+                batch.isVersion2()
+                        ? new Credit.BondPosting(posting.operator(), signed.signer(), posting.amount())
+                        : new Credit.ToBond(posting.operator(), posting.amount()));
         return Outcome.APPLIED;
     }
 
@@ -183,7 +207,11 @@ final class OperationRunner {
         if (!registry.isOperator(operator)) {
             return Outcome.UNKNOWN_OPERATOR;
         }
-        if (registry.isConvicted(operator) || registry.isLiable(operator, batch.getHeight())) {
+        // The payers of earlier postings are known once the first batch of version 2 is sealed.
+        boolean isFrozen = batch.isVersion2()
+                ? bonds.hasPendingClaims(operator) || !rules.isVersion2(archive.getSealedHeight())
+                : registry.isConvicted(operator);
+        if (isFrozen || batch.getHeight() < registry.getLiabilityEndHeight(operator)) {
             return Outcome.BOND_FROZEN;
         }
         bonds.release(signed.id(), operator);
@@ -200,9 +228,10 @@ final class OperationRunner {
         if (registry.getCommitteesById().containsKey(committee.id())) {
             return Outcome.ALREADY_REGISTERED;
         }
-        return committee.operators().stream().allMatch(registry::isOperator)
-                ? updateRegistry(signed)
-                : Outcome.UNKNOWN_OPERATOR;
+        if (!committee.operators().stream().allMatch(registry::isOperator)) {
+            return Outcome.UNKNOWN_OPERATOR;
+        }
+        return policy.permitsCommittee(committee) ? updateRegistry(signed) : Outcome.INVALID_TERMS;
     }
 
     private Outcome retireCommittee(SignedOperation signed, int committeeId) {

@@ -19,33 +19,44 @@ record PartitionData(
         Accounts accounts,
         AccountHistory accountHistory,
         LockTable locks,
-        SpendBook spends,
+        SpendRecords spends,
         ReclaimQueue reclaims,
         Bonds bonds,
         SpendFeed spendFeed,
-        EvidenceFeed evidenceFeed) {
+        EvidenceFeed evidenceFeed,
+        Rules rules,
+        Reserves reserves,
+        Claims claims,
+        ReversalKeys reversalKeys) {
     static PartitionData create(PartitionState.Setup setup, HistoryFile history) {
         NetworkParameters parameters = setup.routing().directory().parameters();
         NetworkId networkId = parameters.networkId();
         HistoryIndex historyIndex = new HistoryIndex(networkId, history, setup.indexBucketCount(), setup.hashSeed());
         AccountHistory accountHistory = new AccountHistory(networkId, history, setup.hashSeed());
-        OpenBatch batch = new OpenBatch(setup.routing(), history, accountHistory);
-        RegistryReplica registry = new RegistryReplica(parameters);
+        Rules rules = new Rules(parameters.batchIntervalMillis());
+        Reserves reserves = new Reserves();
+        OpenBatch batch = new OpenBatch(setup.routing(), history, accountHistory, rules);
+        RegistryReplica registry = new RegistryReplica(setup.routing().directory(), batch);
         LockTable locks = new LockTable(historyIndex, setup.hashSeed());
         SpendFeed spendFeed = new SpendFeed(batch, registry);
+        SpendRecords spends = new SpendRecords(locks, new SpendHistory(networkId, history), historyIndex, spendFeed);
         return new PartitionData(
                 historyIndex,
                 batch,
                 new BatchArchive(parameters, setup.partition(), setup.ledgerKey(), history),
                 registry,
-                new Accounts(batch, setup.hashSeed()),
+                new Accounts(batch, rules, reserves, setup.hashSeed()),
                 accountHistory,
                 locks,
-                new SpendBook(locks, new SpendHistory(networkId, history), historyIndex, spendFeed),
+                spends,
                 new ReclaimQueue(parameters, locks, batch),
                 new Bonds(batch),
                 spendFeed,
-                new EvidenceFeed(networkId, history, historyIndex, registry, batch));
+                new EvidenceFeed(networkId, history, historyIndex, registry, batch),
+                rules,
+                reserves,
+                new Claims(spends, batch),
+                new ReversalKeys());
     }
 
     List<LongTable> getTables() {
@@ -56,10 +67,16 @@ record PartitionData(
     }
 
     void save(ByteWriter writer) {
+        rules.save(writer);
+        reserves.save(writer);
+        claims.save(writer);
+        reversalKeys.saveReplacedKeys(writer);
+        writer.write(registry.getPolicy());
         historyIndex.save(writer);
         batch.save(writer);
         archive.save(writer);
         registry.save(writer);
+        reversalKeys.save(writer);
         accounts.save(writer);
         accountHistory.save(writer);
         locks.save(writer);
@@ -68,17 +85,25 @@ record PartitionData(
         evidenceFeed.save(writer);
     }
 
-    void restore(ByteReader reader) {
+    void restore(ByteReader reader, boolean isFirstRelease) {
+        if (!isFirstRelease) {
+            rules.restore(reader);
+            reserves.restore(reader);
+            claims.restore(reader);
+            reversalKeys.restoreReplacedKeys(reader);
+            registry.setPolicy((Credit.Policy) Credit.readFrom(reader));
+        }
         historyIndex.restore(reader);
         batch.restore(reader);
         spendFeed.restore();
         archive.restore(reader);
         registry.restore(reader);
+        reversalKeys.restore(reader);
         accounts.restore(reader);
         accountHistory.restore(reader);
         locks.restore(reader);
         reclaims.restore(reader);
-        bonds.restore(reader);
+        bonds.restore(reader, isFirstRelease);
         evidenceFeed.restore(reader);
     }
 }

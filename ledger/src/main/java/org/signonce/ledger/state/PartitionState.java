@@ -12,7 +12,9 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PartitionSummary;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.Totals;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -41,6 +43,9 @@ public final class PartitionState {
     private final PartitionData data;
     private final Settlement settlement;
     private final OperationRunner operationRunner;
+    private final Reversals reversals;
+    private final PolicyPublisher policy;
+    private final RulesMigration migration;
     private final PartitionView view;
     private @Nullable ClosedBatch closedBatch;
 
@@ -50,15 +55,24 @@ public final class PartitionState {
         this.parameters = setup.routing().directory().parameters();
         this.history = history;
         data = PartitionData.create(setup, history);
-        settlement = new Settlement(
-                parameters.networkId(),
-                data.spends(),
-                data.registry(),
-                data.evidenceFeed(),
-                data.batch(),
-                commandReader);
-        operationRunner = new OperationRunner(setup.routing(), data);
-        view = new PartitionView(data, settlement);
+        settlement = new Settlement(parameters.networkId(), data, commandReader);
+        reversals = new Reversals(parameters.networkId(), data);
+        policy = new PolicyPublisher(data);
+        migration = new RulesMigration(parameters.networkId(), data, commandReader);
+        operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
+        view = new PartitionView(data, settlement, reversals, this::getCreditedHeight);
+    }
+
+    public Rules getRules() {
+        return data.rules();
+    }
+
+    /** Returns whether this is a new network in its first batch, to which {@code StakeGenesisBonds} can apply. */
+    public boolean needsGenesisBonds() {
+        return isCoordinator()
+                && getClosedHeight() == 0
+                && data.batch().isVersion2()
+                && data.bonds().getTotal() == 0;
     }
 
     public PartitionView getView() {
@@ -81,6 +95,7 @@ public final class PartitionState {
     public Result apply(Command command, long logPosition) {
         long initialHistoryBytes = history.getSizeBytes();
         int initialReclaimCount = data.locks().getQueuedReclaimCount();
+        int initialHoldCount = data.reserves().getHoldCount();
         List<Decision> decisions = switch (command) {
             case Command.SettleCertificates certificates -> {
                 data.locks().prefetchLocks(certificates.spends());
@@ -91,20 +106,22 @@ public final class PartitionState {
                 run.operations().stream().map(operationRunner::run).toList();
             case Command.RecordEvidence(Evidence evidence) ->
                 List.of(data.evidenceFeed().publish(evidence));
-            default -> {
-                applyBatchCommand(command, logPosition);
-                yield null;
+            case Command.HoldFunds hold -> List.of(data.accounts().hold(hold));
+            case Command.RunHeldRefund(SignedOperation signed, long releaseHeight) ->
+                List.of(operationRunner.runRefund(signed, (Operation.Refund) signed.operation(), releaseHeight));
+            case Command.Control control -> {
+                applyControl(control, logPosition);
+                yield List.of();
             }
         };
         data.batch().flushEntries();
-        if (decisions == null) {
-            return new Result(List.of(), true);
-        }
-        // Every effect of a submission either writes to the history file or queues a reclaim.
+        // Every effect of a submission writes to the history file, queues a reclaim or adds a hold.
         return new Result(
                 decisions,
-                history.getSizeBytes() != initialHistoryBytes
-                        || data.locks().getQueuedReclaimCount() != initialReclaimCount);
+                command instanceof Command.Control
+                        || history.getSizeBytes() != initialHistoryBytes
+                        || data.locks().getQueuedReclaimCount() != initialReclaimCount
+                        || data.reserves().getHoldCount() != initialHoldCount);
     }
 
     /** Returns the large tables, which a snapshot stores apart from what {@link #save} writes. */
@@ -121,22 +138,25 @@ public final class PartitionState {
     }
 
     /** Requires that no command has been applied and that the tables are restored. */
-    public void restore(ByteReader reader) {
-        data.restore(reader);
+    public void restore(ByteReader reader, boolean isFirstRelease) {
+        data.restore(reader, isFirstRelease);
         settlement.restore(reader);
         operationRunner.restore(reader);
         closedBatch = ClosedBatch.restore(reader, history);
     }
 
-    private void applyBatchCommand(Command command, long logPosition) {
+    private void applyControl(Command.Control command, long logPosition) {
         switch (command) {
             case Command.Genesis genesis -> initialize(genesis);
             case Command.RunReclaims _ -> data.reclaims().runStep();
             case Command.CloseBatch close -> closeBatch(close);
             case Command.ApplyCredits page -> applyCredits(page, logPosition);
-            case Command.FinishBatch _ -> getClosedBatch().finish();
+            case Command.FinishBatch _ -> finishBatch();
             case Command.SealBatch seal -> sealBatch(seal.summaries());
-            default -> throw new IllegalArgumentException("not a batch command: " + command);
+            case Command.ScheduleRules(long height) -> data.rules().schedule(height);
+            case Command.SetWindows windows ->
+                data.rules().setWindows(data.batch().getHeight() + 1, windows);
+            case Command.StakeGenesisBonds(long minBond) -> operationRunner.stakeGenesisBonds(minBond);
         }
     }
 
@@ -158,7 +178,13 @@ public final class PartitionState {
                             data.archive().getSealedHeight(),
                             hasDueReclaims()));
         }
+        if (close.height() == data.rules().getVersion2Height()) {
+            migration.run();
+        }
         data.bonds().payDueClaims(close.claimWindowMillis());
+        if (isCoordinator()) {
+            policy.refresh();
+        }
         OpenBatch.Closure closure = data.batch().close();
         // The constructor of Totals checks that value is conserved.
         Totals totals = new Totals(
@@ -193,13 +219,47 @@ public final class PartitionState {
                 data.locks()
                         .add(lockId, lock, getClosedHeight(), batch.addLeaf(new LockLeaf(lockId, lock.fundingId())));
             }
-            case Credit.ToBond(PublicKey operator, long amount) -> data.bonds().add(operator, amount);
+            case Credit.ToReserve reserved -> data.accounts().creditReserve(reserved);
+            case Credit.ToBond posting -> data.bonds().add(posting);
+            case Credit.BondPosting posting -> data.bonds().add(posting);
+            case Credit.BondPayer payer -> data.bonds().addPayer(payer);
             case Credit.RefundRequest request -> data.accounts().addDebt(request);
-            case Credit.Claim claim -> data.bonds().addClaim(claim, parameters.getBatchTimeMillis(getClosedHeight()));
+            case Credit.FundedRefund refund -> data.accounts().payFundedRefund(refund);
+            case Credit.DebtNotice notice -> reversals.applyNotice(notice);
+            case Credit.Claim claim -> applyCredit(claim.toRanked(), batch);
+            case Credit.RankedClaim claim ->
+                data.bonds().addClaim(claim, parameters.getBatchTimeMillis(getClosedHeight()));
+            case Credit.ClaimPromotion(Hash spendId) -> data.bonds().promoteClaim(spendId);
             case Credit.ClaimCancellation(Hash spendId) -> data.bonds().cancelClaim(spendId);
+            case Credit.ClaimPaymentNotice notice -> reversals.applyNotice(notice);
             case Credit.Conviction(Evidence evidence) -> data.registry().convict(evidence);
+            case Credit.Registration(PublicKey account, Operation.RegisterReversalKey(PublicKey key)) ->
+                data.reversalKeys().register(account, key, data.rules().getGraceEndHeight(getClosedHeight()));
             case Credit.Registration registration -> data.registry().apply(registration, getClosedHeight());
+            case Credit.Policy received -> {
+                // The coordinator's own copy may already be newer.
+                if (!isCoordinator()) {
+                    data.registry().setPolicy(received);
+                }
+            }
         }
+    }
+
+    private void finishBatch() {
+        getClosedBatch().finish();
+        data.accounts().releaseReserves(getClosedHeight());
+        if (getClosedHeight() == data.rules().getVersion2Height()) {
+            data.bonds().attributeEarlierPostings();
+        }
+    }
+
+    /** Returns the newest batch all of whose credits have arrived. */
+    private long getCreditedHeight() {
+        return closedBatch == null || closedBatch.getSummary() != null ? getClosedHeight() : getClosedHeight() - 1;
+    }
+
+    private boolean isCoordinator() {
+        return setup.partition() == LedgerRouting.COORDINATOR_PARTITION;
     }
 
     private void sealBatch(List<PartitionSummary> summaries) {

@@ -2,18 +2,28 @@ package org.signonce.ledger.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.api.ledger.ClaimTotals;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementQuery;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.ReversalKeyPage;
+import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -28,8 +38,12 @@ public final class PartitionView {
 
     private final PartitionData data;
     private final Settlement settlement;
+    private final Reversals reversals;
+    private final LongSupplier creditedHeight;
 
-    PartitionView(PartitionData data, Settlement settlement) {
+    PartitionView(PartitionData data, Settlement settlement, Reversals reversals, LongSupplier creditedHeight) {
+        this.reversals = reversals;
+        this.creditedHeight = creditedHeight;
         this.data = data;
         this.settlement = settlement;
     }
@@ -64,7 +78,53 @@ public final class PartitionView {
         return new AccountStatus(
                 data.accounts().getBalance(account),
                 data.accounts().getDebt(account),
-                data.registry().findReversalKey(account));
+                data.reversalKeys().findKey(account));
+    }
+
+    public AccountDetails getAccountDetails(PublicKey account) {
+        return new AccountDetails(
+                getAccount(account),
+                data.accounts().getReservedAmount(account),
+                data.accounts().getNextReleaseHeight(account),
+                creditedHeight.getAsLong());
+    }
+
+    public ReversalKeyPage getReversalKeyAccounts(ReversalKeyQuery query) {
+        return data.reversalKeys().getAccounts(query, data.archive().getSealedHeight());
+    }
+
+    public NetworkPolicy getPolicy() {
+        RegistryReplica registry = data.registry();
+        Command.SetWindows windows = data.rules().findWindows();
+        return new NetworkPolicy(
+                data.batch().isVersion2() ? 2 : 1,
+                data.rules().getVersion2Height(),
+                registry.getPolicy().minQuorumOverlap(),
+                registry.getPolicy().minBond(),
+                windows == null ? 0 : windows.reversalWindowMillis(),
+                registry.getCommitteesById().values().stream()
+                        .map(committee ->
+                                new NetworkPolicy.CommitteeStatus(committee.id(), registry.getState(committee)))
+                        .toList());
+    }
+
+    public long getRefundDebtTotal() {
+        return data.accounts().getDebtTotal();
+    }
+
+    public ClaimTotals getClaimTotals() {
+        return data.claims().getTotals();
+    }
+
+    public ClaimTotals getClaimTotals(PublicKey payee) {
+        return data.claims().getTotals(payee);
+    }
+
+    public BondDetails getBondDetails(PublicKey operator) {
+        long endHeight = data.registry().getLiabilityEndHeight(operator);
+        return data.bonds()
+                .getDetails(
+                        operator, data.registry().isConvicted(operator), endHeight == Long.MAX_VALUE ? 0 : endHeight);
     }
 
     public StoredMovementPage getMovements(MovementQuery query) {
@@ -86,7 +146,7 @@ public final class PartitionView {
         if (coins == null) {
             return IntervalSet.ofBounds(0, Long.MAX_VALUE);
         }
-        return coins.ranges().getTotalLength() == coins.amount() ? coins.ranges() : IntervalSet.EMPTY;
+        return coins.isExact() ? coins.ranges() : IntervalSet.EMPTY;
     }
 
     public OwnerLocksPage getOwnerLocks(OwnerLocksRequest request) {
@@ -110,17 +170,33 @@ public final class PartitionView {
     }
 
     public SpendStatus getSpendStatus(Spend spend) {
-        long confirmedHeight = data.archive().getConfirmedHeight();
+        return getSpendDetails(spend).status();
+    }
+
+    public SpendDetails getSpendDetails(Spend spend) {
         LockEntry firstLock = data.locks().find(spend.inputs().getFirst().lockId());
-        if (firstLock == null) {
-            return new SpendStatus(null, null, 0, confirmedHeight);
-        }
-        SpendNote note = data.spends().getNote(spend, firstLock);
-        return new SpendStatus(
-                data.spends().findCertificateDecision(spend, firstLock, note),
-                note.reversal(),
-                note.refundedAmount(),
-                confirmedHeight);
+        SpendAnnotation annotation =
+                firstLock == null ? new SpendAnnotation() : data.spends().getAnnotation(spend, firstLock);
+        Decision certificate =
+                firstLock == null ? null : data.spends().findCertificateDecision(spend, firstLock, annotation);
+        Outcome outcome = certificate == null ? null : certificate.outcome();
+        long paidAmount = annotation.getPaidAmount(spend, certificate);
+        long returnedAmount = outcome == Outcome.CLAIM_VOIDED ? annotation.lockPaidAmount : 0;
+        return new SpendDetails(
+                new SpendStatus(
+                        certificate,
+                        annotation.reversal,
+                        annotation.orderedRefundAmount - annotation.owedRefundAmount,
+                        data.archive().getConfirmedHeight()),
+                paidAmount - annotation.bondPaidAmount,
+                annotation.bondPaidAmount,
+                annotation.getOutstandingAmount(spend),
+                annotation.isPriorityClaim,
+                outcome == Outcome.RETURNED ? spend.amount() : returnedAmount,
+                describeRefunds(annotation),
+                certificate == null || (paidAmount == 0 && !annotation.isClaimed())
+                        ? 0
+                        : reversals.getWindowEndHeight(spend, certificate));
     }
 
     /** Returns the settled certificates that conflict with {@code spend}, up to a small limit. */
@@ -132,6 +208,15 @@ public final class PartitionView {
         return data.spends().findConflicts(spend, inputLocks).stream()
                 .map(record -> new CertificateLocation(record.logPosition(), record.bundleIndex()))
                 .toList();
+    }
+
+    /** Until the first batch of rules version 2 is sealed, the debts are unknown, so nothing counts as received. */
+    private SpendDetails.Refunds describeRefunds(SpendAnnotation annotation) {
+        long sealedHeight = data.archive().getSealedHeight();
+        long inTransitAmount = annotation.getRefundInTransitAmount(sealedHeight);
+        long otherAmount = annotation.orderedRefundAmount - inTransitAmount;
+        long owedAmount = data.rules().isVersion2(sealedHeight) ? annotation.owedRefundAmount : otherAmount;
+        return new SpendDetails.Refunds(otherAmount - owedAmount, inTransitAmount, owedAmount);
     }
 
     private boolean isSealed(LockEntry lock) {

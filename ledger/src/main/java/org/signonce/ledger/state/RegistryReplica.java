@@ -7,20 +7,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.directory.NetworkDirectory;
 
-/** One partition's copy of the operators, committees, convictions and reversal keys. Every update is idempotent. */
+/** One partition's copy of the operators, committees, convictions and policy. Every update is idempotent. */
 public final class RegistryReplica {
     /** A wallet adds the lifetime to an upper bound of ledger time, so the limit has to exceed one lifetime. */
     private static final int MAX_LOCK_LIFETIMES = 2;
@@ -30,11 +31,19 @@ public final class RegistryReplica {
     private final Map<PublicKey, OperatorRecord> joinedOperators = new LinkedHashMap<>();
     private final Map<Integer, Long> retirementHeights = new TreeMap<>();
     private final Map<PublicKey, Evidence> convictions = new LinkedHashMap<>();
-    private final Map<PublicKey, PublicKey> reversalKeysByAccount = new LinkedHashMap<>();
+    private final OpenBatch batch;
     private Map<Integer, Committee> committeesById = Map.of();
 
-    RegistryReplica(NetworkParameters parameters) {
-        this.parameters = parameters;
+    private Credit.Policy policy;
+
+    RegistryReplica(NetworkDirectory directory, OpenBatch batch) {
+        this.parameters = directory.parameters();
+        this.batch = batch;
+        int weakestOverlap = directory.committees().stream()
+                .mapToInt(Committee::getQuorumOverlap)
+                .min()
+                .orElseThrow();
+        policy = new Credit.Policy(weakestOverlap, 0, List.of());
     }
 
     /** Returns an immutable map, which worker threads may read. */
@@ -42,12 +51,36 @@ public final class RegistryReplica {
         return committeesById;
     }
 
+    /** Lists every committee that is not open as retired, so that wallets of the first release avoid it too. */
     public Registry describe() {
-        return new Registry(
-                List.copyOf(committeesById.values()),
-                List.copyOf(retirementHeights.keySet()),
-                List.copyOf(joinedOperators.values()),
-                List.copyOf(convictions.values()));
+        return createRegistry(committeesById.values().stream()
+                .filter(committee -> getState(committee) != NetworkPolicy.CommitteeState.OPEN)
+                .map(Committee::id)
+                .toList());
+    }
+
+    NetworkPolicy.CommitteeState getState(Committee committee) {
+        if (retirementHeights.containsKey(committee.id())) {
+            return NetworkPolicy.CommitteeState.RETIRED;
+        }
+        if (batch.isVersion2() && committee.getQuorumOverlap() < policy.minQuorumOverlap()) {
+            return NetworkPolicy.CommitteeState.BELOW_FLOOR;
+        }
+        return policy.underbondedCommitteeIds().contains(committee.id())
+                ? NetworkPolicy.CommitteeState.UNDERBONDED
+                : NetworkPolicy.CommitteeState.OPEN;
+    }
+
+    Credit.Policy getPolicy() {
+        return policy;
+    }
+
+    void setPolicy(Credit.Policy policy) {
+        this.policy = policy;
+    }
+
+    List<PublicKey> getGenesisOperators() {
+        return List.copyOf(genesisOperators);
     }
 
     void initialize(List<PublicKey> operators, List<Committee> committees) {
@@ -71,24 +104,22 @@ public final class RegistryReplica {
         return convictions.containsKey(operator);
     }
 
-    /** Returns whether evidence against {@code operator} from a timely certificate can still arrive in batch {@code height}. */
-    boolean isLiable(PublicKey operator, long height) {
+    /** Returns the first batch in which no evidence against {@code operator} from a timely certificate can arrive. */
+    long getLiabilityEndHeight(PublicKey operator) {
         return committeesById.values().stream()
-                .anyMatch(committee ->
-                        committee.operators().contains(operator) && height < getLiabilityEndHeight(committee.id()));
+                .filter(committee -> committee.operators().contains(operator))
+                .mapToLong(committee -> getLiabilityEndHeight(committee.id()))
+                .reduce(1, Math::max);
     }
 
-    /** Returns whether a batch with time {@code nowMillis} may create a lock with {@code terms}. */
-    boolean permitsTerms(LockTerms terms, long nowMillis) {
+    /** Returns whether the open batch may create a lock with {@code terms}. */
+    boolean permitsTerms(LockTerms terms) {
+        long nowMillis = batch.getTimeMillis();
+        Committee committee = committeesById.get(terms.committeeId());
         return terms.fallbackTimeMillis() > nowMillis
                 && terms.fallbackTimeMillis() <= getMaxFallbackTimeMillis(nowMillis)
-                && committeesById.containsKey(terms.committeeId())
-                && !retirementHeights.containsKey(terms.committeeId());
-    }
-
-    @Nullable
-    PublicKey findReversalKey(PublicKey account) {
-        return reversalKeysByAccount.get(account);
+                && committee != null
+                && getState(committee) == NetworkPolicy.CommitteeState.OPEN;
     }
 
     /** Returns whether the operator was not convicted before. */
@@ -98,7 +129,6 @@ public final class RegistryReplica {
 
     void apply(Credit.Registration registration, long height) {
         switch (registration.operation()) {
-            case Operation.RegisterReversalKey(PublicKey key) -> reversalKeysByAccount.put(registration.signer(), key);
             case Operation.RegisterOperator(OperatorRecord operator) -> joinedOperators.put(operator.key(), operator);
             case Operation.RegisterCommittee(Committee committee) -> addCommittee(committee);
             case Operation.RetireCommittee(int committeeId) -> retirementHeights.putIfAbsent(committeeId, height);
@@ -107,10 +137,9 @@ public final class RegistryReplica {
     }
 
     void save(ByteWriter writer) {
-        writer.write(describe());
+        writer.write(createRegistry(List.copyOf(retirementHeights.keySet())));
         retirementHeights.values().forEach(writer::writeVarint);
-        writer.writeList(List.copyOf(genesisOperators)).writeVarint(reversalKeysByAccount.size());
-        reversalKeysByAccount.forEach((account, key) -> writer.write(account).write(key));
+        writer.writeList(List.copyOf(genesisOperators));
     }
 
     void restore(ByteReader reader) {
@@ -120,8 +149,14 @@ public final class RegistryReplica {
         registry.joinedOperators().forEach(operator -> joinedOperators.put(operator.key(), operator));
         registry.convictions().forEach(evidence -> convictions.put(evidence.operator(), evidence));
         genesisOperators.addAll(SnapshotParts.readAll(reader, PublicKey::readFrom));
-        SnapshotParts.readEach(
-                reader, () -> reversalKeysByAccount.put(PublicKey.readFrom(reader), PublicKey.readFrom(reader)));
+    }
+
+    private Registry createRegistry(List<Integer> retiredCommitteeIds) {
+        return new Registry(
+                List.copyOf(committeesById.values()),
+                retiredCommitteeIds,
+                List.copyOf(joinedOperators.values()),
+                List.copyOf(convictions.values()));
     }
 
     private long getMaxFallbackTimeMillis(long nowMillis) {

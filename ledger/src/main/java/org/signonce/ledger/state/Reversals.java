@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -17,65 +18,83 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** Decides reversals and refunds. The owner's partition decides each once, and the payee's partition pays. */
+/**
+ * Decides reversals and refunds. The owner's partition decides each once, and the payee's partition pays.
+ *
+ * <p>Inside the reversal window the payment's own reserve funds them, which this partition knows without asking. After
+ * it, a reversal becomes a debt, and a refund needs a hold on the payee's available balance.
+ */
 final class Reversals {
     private static final Domain REFUND_KEY_DOMAIN = new Domain("ledger/refund-key");
 
     private final NetworkId networkId;
-    private final SpendBook spends;
+    private final SpendRecords spends;
+    private final Claims claims;
     private final HistoryIndex historyIndex;
-    private final RegistryReplica registry;
+    private final ReversalKeys keys;
     private final OpenBatch batch;
+    private final BatchArchive archive;
+    private final Rules rules;
 
-    Reversals(
-            NetworkId networkId,
-            SpendBook spends,
-            HistoryIndex historyIndex,
-            RegistryReplica registry,
-            OpenBatch batch) {
+    Reversals(NetworkId networkId, PartitionData data) {
         this.networkId = networkId;
-        this.spends = spends;
-        this.historyIndex = historyIndex;
-        this.registry = registry;
-        this.batch = batch;
+        spends = data.spends();
+        claims = data.claims();
+        historyIndex = data.historyIndex();
+        keys = data.reversalKeys();
+        batch = data.batch();
+        archive = data.archive();
+        rules = data.rules();
     }
 
     Decision reverse(PublicKey signer, Spend spend) {
+        boolean isCurrentKey = isCurrentKey(signer, spend);
+        long graceEndHeight =
+                isCurrentKey ? 0 : keys.getGraceEndHeight(spend.payee().key(), signer);
         List<LockEntry> inputLocks = new ArrayList<>();
-        Outcome refusal = checkRequest(signer, spend, inputLocks);
+        Outcome refusal = checkRequest(isCurrentKey || graceEndHeight > 0, spend, inputLocks);
         if (refusal != null) {
             return batch.decide(refusal);
         }
-        LockEntry firstLock = inputLocks.getFirst();
-        SpendNote note = spends.getNote(spend, firstLock);
-        if (note.reversal() != null) {
-            return note.reversal();
+        SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
+        if (annotation.reversal != null) {
+            return annotation.reversal;
         }
-        Outcome certificateOutcome = findCertificateOutcome(spend, firstLock, note);
-        boolean isPaid = certificateOutcome == Outcome.SETTLED;
-        long refundAmount = isPaid ? spend.amount() - note.refundedAmount() : 0;
-        if (refundAmount > 0) {
-            batch.requestRefund(spend, refundAmount);
-        } else if (certificateOutcome == Outcome.CLAIMED) {
-            batch.sendToBonds(new Credit.ClaimCancellation(spend.id()));
+        Decision certificate = spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation);
+        if (!isCurrentKey && !couldHaveAccepted(graceEndHeight, certificate, inputLocks)) {
+            return batch.decide(Outcome.UNAUTHORIZED);
         }
-        Decision decision = batch.decide(isPaid ? Outcome.REFUND_DUE : Outcome.VOIDED);
-        spends.putNote(spend, firstLock, new SpendNote(note.claim(), decision, note.refundedAmount() + refundAmount));
+        long paidAmount = annotation.getPaidAmount(spend, certificate);
+        long refundAmount = paidAmount - annotation.orderedRefundAmount;
+        if (certificate != null && refundAmount > 0) {
+            orderRefund(createRequest(spend, refundAmount), annotation, getWindowEndHeight(spend, certificate));
+        }
+        if (certificate != null && annotation.isClaimed()) {
+            cancelClaim(spend, certificate, annotation);
+        }
+        Decision decision = batch.decide(paidAmount > 0 ? Outcome.REFUND_DUE : Outcome.VOIDED);
+        annotation.reversal = decision;
+        spends.putAnnotation(spend, annotation);
         batch.addEntry(Entries.encodeReversal(decision.outcome(), refundAmount, spend));
         return decision;
     }
 
-    /** The spend and the nonce identify a refund whoever signs it, so a retry under a new reversal key pays nothing. */
-    Outcome refund(SignedOperation signed, Operation.Refund refund) {
+    /**
+     * The spend and the nonce identify a refund whoever signs it, so a retry under a new reversal key pays nothing.
+     *
+     * @param holdReleaseHeight the batch at whose end a hold for this refund expires, or 0 if there is none
+     */
+    Outcome refund(SignedOperation signed, Operation.Refund refund, long holdReleaseHeight) {
         Spend spend = refund.spend();
         List<LockEntry> inputLocks = new ArrayList<>();
-        Outcome refusal = checkRequest(signed.signer(), spend, inputLocks);
+        Outcome refusal = checkRequest(isCurrentKey(signed.signer(), spend), spend, inputLocks);
         if (refusal != null) {
             return refusal;
         }
-        LockEntry firstLock = inputLocks.getFirst();
-        SpendNote note = spends.getNote(spend, firstLock);
-        if (findCertificateOutcome(spend, firstLock, note) != Outcome.SETTLED) {
+        SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
+        Decision certificate = spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation);
+        long paidAmount = annotation.getPaidAmount(spend, certificate);
+        if (certificate == null || paidAmount == 0) {
             return Outcome.NOT_SETTLED;
         }
         Hash refundKey = networkId.hash(
@@ -84,28 +103,107 @@ final class Reversals {
         if (earlierAmount != null) {
             return earlierAmount == refund.amount() ? Outcome.APPLIED : Outcome.REFUND_ID_REUSED;
         }
-        if (refund.amount() > spend.amount() - note.refundedAmount()) {
+        if (refund.amount() > paidAmount - annotation.orderedRefundAmount) {
             return Outcome.LIMIT_EXCEEDED;
         }
+        long releaseHeight = holdReleaseHeight > 0 ? holdReleaseHeight : getWindowEndHeight(spend, certificate);
+        if (batch.isVersion2() && releaseHeight < batch.getHeight()) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
         historyIndex.put(HistoryIndex.Kind.REFUND, refundKey, writer -> writer.writeVarint(refund.amount()));
-        batch.requestRefund(spend, refund.amount());
-        spends.putNote(spend, firstLock, new SpendNote(null, note.reversal(), note.refundedAmount() + refund.amount()));
+        orderRefund(createRequest(spend, refund.amount()), annotation, releaseHeight);
+        spends.putAnnotation(spend, annotation);
         batch.addEntry(Entries.encodeRefund(signed.id(), refund.amount(), spend));
         return Outcome.APPLIED;
     }
 
-    private @Nullable Outcome checkRequest(PublicKey signer, Spend spend, List<LockEntry> inputLocks) {
-        if (!(spend.payee() instanceof Payee.Account(PublicKey payee))) {
-            return Outcome.IRREVERSIBLE;
+    /** Every partition receives the notice, and only that of the spend has an annotation. */
+    void applyNotice(Credit.DebtNotice notice) {
+        SpendAnnotation annotation = spends.findAnnotation(notice.spendId());
+        if (annotation != null) {
+            annotation.owedRefundAmount += notice.change();
+            if (notice.change() < 0) {
+                annotation.addRefundInTransit(-notice.change(), batch.getHeight() - 1, archive.getSealedHeight());
+            }
+            spends.replaceAnnotation(notice.spendId(), annotation);
         }
-        if (!signer.equals(payee) && !signer.equals(registry.findReversalKey(payee))) {
-            return Outcome.UNAUTHORIZED;
-        }
-        return spends.resolveInputs(spend, inputLocks);
     }
 
-    private @Nullable Outcome findCertificateOutcome(Spend spend, LockEntry firstLock, SpendNote note) {
-        Decision decision = spends.findCertificateDecision(spend, firstLock, note);
-        return decision == null ? null : decision.outcome();
+    /** Every partition receives the notice, and only that of the spend has an annotation. */
+    void applyNotice(Credit.ClaimPaymentNotice notice) {
+        SpendAnnotation annotation = spends.findAnnotation(notice.spendId());
+        if (annotation == null || annotation.claim == null) {
+            return;
+        }
+        annotation.bondPaidAmount += notice.amount();
+        claims.addToTotals(
+                notice.payee(),
+                new ClaimTotals(0, 0, notice.amount(), annotation.reversal == null ? -notice.amount() : 0));
+        PublicKey owner = annotation.refundRecipient;
+        if (owner != null) {
+            var request = new Credit.RefundRequest(notice.spendId(), notice.payee(), owner, notice.amount());
+            batch.addEntry(Entries.encodeClaimRefund(request));
+            orderRefund(
+                    request,
+                    annotation,
+                    owner.equals(notice.payee()) ? 0 : rules.getWindowEndHeight(annotation.claim.height()));
+        }
+        spends.replaceAnnotation(notice.spendId(), annotation);
+    }
+
+    /** Returns the last batch of the reversal window of {@code spend}, or 0 if it has none. */
+    long getWindowEndHeight(Spend spend, Decision certificate) {
+        return Settlement.isMerchantPayment(spend) ? rules.getWindowEndHeight(certificate.height()) : 0;
+    }
+
+    /** Funds the refund from the payer's reserve with {@code releaseHeight}, or makes it a debt if that is released. */
+    private void orderRefund(Credit.RefundRequest request, SpendAnnotation annotation, long releaseHeight) {
+        annotation.orderedRefundAmount += request.amount();
+        if (releaseHeight >= batch.getHeight()) {
+            batch.requestFundedRefund(request, releaseHeight);
+            annotation.addRefundInTransit(request.amount(), batch.getHeight() + 1, archive.getSealedHeight());
+        } else {
+            batch.requestRefund(request);
+            // Accounts.announceDebts reports the debts of version 1.
+            annotation.owedRefundAmount += batch.isVersion2() ? request.amount() : 0;
+        }
+    }
+
+    private void cancelClaim(Spend spend, Decision certificate, SpendAnnotation annotation) {
+        batch.sendToBonds(new Credit.ClaimCancellation(spend.id()));
+        if (batch.isVersion2()) {
+            annotation.refundRecipient = spend.owner();
+        }
+        // The totals include the claims of version 1 once the first batch of version 2 has closed.
+        if (rules.isVersion2(certificate.height()) || rules.isVersion2(batch.getHeight() - 1)) {
+            claims.addToTotals(spend.payee().key(), new ClaimTotals(0, 0, 0, -annotation.getOutstandingAmount(spend)));
+        }
+    }
+
+    /**
+     * Returns whether the gateways of a replaced key can have taken the spend before its grace period ended. A spend
+     * without a certificate has no height, but it is no older than its locks.
+     */
+    private static boolean couldHaveAccepted(
+            long graceEndHeight, @Nullable Decision certificate, List<LockEntry> inputLocks) {
+        return certificate != null
+                ? certificate.height() <= graceEndHeight
+                : inputLocks.stream().allMatch(lock -> lock.createdHeight() <= graceEndHeight);
+    }
+
+    private static Credit.RefundRequest createRequest(Spend spend, long amount) {
+        return new Credit.RefundRequest(spend.id(), spend.payee().key(), spend.owner(), amount);
+    }
+
+    private boolean isCurrentKey(PublicKey signer, Spend spend) {
+        PublicKey payee = spend.payee().key();
+        return signer.equals(payee) || signer.equals(keys.findKey(payee));
+    }
+
+    private @Nullable Outcome checkRequest(boolean isAuthorized, Spend spend, List<LockEntry> inputLocks) {
+        return switch (spend.payee()) {
+            case Payee.NewLock _ -> Outcome.IRREVERSIBLE;
+            case Payee.Account _ -> isAuthorized ? spends.resolveInputs(spend, inputLocks) : Outcome.UNAUTHORIZED;
+        };
     }
 }

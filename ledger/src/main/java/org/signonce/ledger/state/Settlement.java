@@ -1,6 +1,7 @@
 package org.signonce.ledger.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +10,7 @@ import org.signonce.ledger.store.LruCache;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
@@ -23,7 +25,8 @@ final class Settlement {
     private static final int CACHED_BUNDLE_COUNT = 16;
 
     private final NetworkId networkId;
-    private final SpendBook spends;
+    private final SpendRecords spends;
+    private final Claims claims;
     private final RegistryReplica registry;
     private final EvidenceFeed evidenceFeed;
     private final OpenBatch batch;
@@ -31,26 +34,22 @@ final class Settlement {
     private final LruCache<List<Certificate>> bundlesByPosition = new LruCache<>(CACHED_BUNDLE_COUNT);
     private long certificateCount;
 
-    /** One certificate of the command that is being applied at {@code logPosition}. */
-    private record Arrival(Command.SettleCertificates command, long logPosition, int index) {
-        Spend getSpend() {
-            return command.spends().get(index).spend();
-        }
+    Settlement(NetworkId networkId, PartitionData data, LongFunction<byte[]> commandReader) {
+        this.networkId = networkId;
+        this.spends = data.spends();
+        this.claims = data.claims();
+        this.registry = data.registry();
+        this.evidenceFeed = data.evidenceFeed();
+        this.batch = data.batch();
+        this.commandReader = commandReader;
     }
 
-    Settlement(
-            NetworkId networkId,
-            SpendBook spends,
-            RegistryReplica registry,
-            EvidenceFeed evidenceFeed,
-            OpenBatch batch,
-            LongFunction<byte[]> commandReader) {
-        this.networkId = networkId;
-        this.spends = spends;
-        this.registry = registry;
-        this.evidenceFeed = evidenceFeed;
-        this.batch = batch;
-        this.commandReader = commandReader;
+    /** Returns whether {@code spend} pays a merchant: an account other than its owner's. */
+    static boolean isMerchantPayment(Spend spend) {
+        return switch (spend.payee()) {
+            case Payee.Account(PublicKey account) -> !account.equals(spend.owner());
+            case Payee.NewLock _ -> false;
+        };
     }
 
     long getCertificateCount() {
@@ -61,15 +60,12 @@ final class Settlement {
     List<Decision> settle(Command.SettleCertificates command, long logPosition) {
         List<Decision> decisions = new ArrayList<>(command.spends().size());
         byte[] outcomeIds = new byte[command.spends().size()];
-        long initialCount = certificateCount;
         for (int index = 0; index < outcomeIds.length; index++) {
             if (command.voterMasks()[index] != 0) {
                 decisions.add(settleCertificate(new Arrival(command, logPosition, index), outcomeIds));
             }
         }
-        if (certificateCount > initialCount) {
-            batch.flushEntries(logPosition, outcomeIds);
-        }
+        batch.flushSpendEntries(logPosition, outcomeIds);
         return decisions;
     }
 
@@ -88,25 +84,39 @@ final class Settlement {
         if (refusal != null) {
             return batch.decide(refusal);
         }
-        SpendNote note = spends.getNote(spend, inputLocks.getFirst());
-        Decision decision = spends.findCertificateDecision(spend, inputLocks.getFirst(), note);
+        SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
+        Decision decision = spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation);
         if (decision != null) {
+            claims.maybePromote(arrival, annotation);
             return decision;
         }
         List<SpendHistory.SpentRange> conflicts = spends.findConflicts(spend, inputLocks);
         if (!conflicts.isEmpty()) {
-            decision = batch.decide(recordEquivocation(arrival, conflicts, note));
-            spends.putNote(spend, inputLocks.getFirst(), new SpendNote(decision, note.reversal(), 0));
-        } else if (areAllLive(inputLocks)) {
-            decision = batch.decide(creditPayee(arrival, note));
-            spends.recordSettlement(spend, inputLocks, decision, arrival.logPosition(), arrival.index());
-        } else {
+            List<PublicKey> equivocators = publishEvidence(arrival, conflicts);
+            decision = batch.decide(annotation.reversal == null ? Outcome.CLAIMED : Outcome.CLAIM_VOIDED);
+            annotation.claim = decision;
+            addSpendEntry(arrival, decision, outcomeIds);
+            // The entries of the partial payments are not in the log, so they need a block of their own.
+            batch.flushSpendEntries(arrival.logPosition(), outcomeIds);
+            Arrays.fill(outcomeIds, (byte) 0);
+            claims.record(arrival, inputLocks, annotation, equivocators);
+            batch.flushEntries();
+            return decision;
+        }
+        if (!areAllLive(inputLocks)) {
             return batch.decide(Outcome.LOCK_RECLAIMED);
         }
+        decision = batch.decide(creditPayee(arrival, annotation));
+        spends.recordSettlement(spend, inputLocks, decision, arrival.logPosition(), arrival.index());
+        addSpendEntry(arrival, decision, outcomeIds);
+        return decision;
+    }
+
+    private void addSpendEntry(Arrival arrival, Decision decision, byte[] outcomeIds) {
         certificateCount++;
         outcomeIds[arrival.index()] = (byte) decision.outcome().getId();
-        batch.addEntry(Entries.encodeSpend(decision.outcome(), arrival.command().voterMasks()[arrival.index()], spend));
-        return decision;
+        batch.addEntry(Entries.encodeSpend(
+                decision.outcome(), arrival.command().voterMasks()[arrival.index()], arrival.getSpend()));
     }
 
     private static boolean areAllLive(List<LockEntry> locks) {
@@ -118,9 +128,9 @@ final class Settlement {
         return true;
     }
 
-    private Outcome creditPayee(Arrival arrival, SpendNote note) {
+    private Outcome creditPayee(Arrival arrival, SpendAnnotation annotation) {
         Spend spend = arrival.getSpend();
-        if (note.reversal() != null) {
+        if (annotation.reversal != null) {
             batch.creditAccount(
                     spend.owner(), AccountMovement.of(AccountMovement.Kind.RETURNED_SPEND, spend.amount(), spend.id()));
             return Outcome.RETURNED;
@@ -129,10 +139,12 @@ final class Settlement {
         if (payeeLock == null) {
             batch.creditAccount(
                     spend.payee().key(),
-                    new StoredMovement.Payment(spend.amount(), arrival.logPosition(), arrival.index()));
+                    new StoredMovement.Payment(
+                            spend.amount(), arrival.logPosition(), arrival.index(), /* isClaimed= */ false),
+                    isMerchantPayment(spend) ? batch.getWindowEndHeight() : 0);
             return Outcome.SETTLED;
         }
-        if (registry.permitsTerms(payeeLock.terms(), batch.getTimeMillis())) {
+        if (registry.permitsTerms(payeeLock.terms())) {
             batch.createLock(payeeLock);
             return Outcome.SETTLED;
         }
@@ -142,8 +154,8 @@ final class Settlement {
         return Outcome.SETTLED_TO_ACCOUNT;
     }
 
-    /** Publishes evidence against each operator that voted for the arrival and for a conflicting settled spend. */
-    private Outcome recordEquivocation(Arrival arrival, List<SpendHistory.SpentRange> conflicts, SpendNote note) {
+    /** Publishes evidence against, and returns, the operators that voted for the arrival and for a conflicting spend. */
+    private List<PublicKey> publishEvidence(Arrival arrival, List<SpendHistory.SpentRange> conflicts) {
         Certificate second = loadBundle(arrival, arrival.logPosition()).get(arrival.index());
         Set<PublicKey> equivocators = new LinkedHashSet<>();
         for (SpendHistory.SpentRange conflict : conflicts) {
@@ -154,12 +166,7 @@ final class Settlement {
                 }
             }
         }
-        if (note.reversal() != null) {
-            return Outcome.CLAIM_VOIDED;
-        }
-        Spend spend = second.spend();
-        batch.sendToBonds(new Credit.Claim(spend.id(), spend.payee().key(), spend.amount(), List.copyOf(equivocators)));
-        return Outcome.CLAIMED;
+        return List.copyOf(equivocators);
     }
 
     /** The arrival's own command is not in the log yet. It will be, because a conflict changes the state. */

@@ -31,6 +31,11 @@ record SpentCoins(IntervalSet ranges, long amount) implements Encodable {
         return new SpentCoins(added, amount + input.amount());
     }
 
+    /** Returns whether every coin in {@code ranges} is consumed. */
+    boolean isExact() {
+        return ranges.getTotalLength() == amount;
+    }
+
     /** Returns whether exactly the coins {@code [0, amount)} are consumed. */
     boolean isPrefix() {
         return ranges.getHighestEnd() == amount;

@@ -12,13 +12,21 @@ sealed interface StoredMovement extends Encodable {
     long getSignedAmount();
 
     static StoredMovement readFrom(ByteReader reader, PublicKey account) {
-        return reader.readBoolean()
-                ? new Payment(reader.readVarint(), reader.readVarint(), SnapshotParts.readInt(reader))
-                : new Inline(AccountMovement.readFrom(reader, account));
+        int tag = reader.readByte();
+        return tag == Inline.TAG
+                ? new Inline(AccountMovement.readFrom(reader, account))
+                : new Payment(
+                        reader.readVarint(),
+                        reader.readVarint(),
+                        SnapshotParts.readInt(reader),
+                        tag == Payment.CLAIMED_TAG);
     }
 
     /** Refers to the certificate in the log, because a copy of its spend would be five times as large. */
-    record Payment(long amount, long logPosition, int bundleIndex) implements StoredMovement {
+    record Payment(long amount, long logPosition, int bundleIndex, boolean isClaimed) implements StoredMovement {
+        private static final int TAG = 1;
+        private static final int CLAIMED_TAG = 2;
+
         @Override
         public long getSignedAmount() {
             return amount;
@@ -26,7 +34,7 @@ sealed interface StoredMovement extends Encodable {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeBoolean(true)
+            writer.writeByte(isClaimed ? CLAIMED_TAG : TAG)
                     .writeVarint(amount)
                     .writeVarint(logPosition)
                     .writeVarint(bundleIndex);
@@ -34,6 +42,8 @@ sealed interface StoredMovement extends Encodable {
     }
 
     record Inline(AccountMovement movement) implements StoredMovement {
+        private static final int TAG = 0;
+
         @Override
         public long getSignedAmount() {
             return movement.getSignedAmount();
@@ -41,7 +51,7 @@ sealed interface StoredMovement extends Encodable {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            movement.writeTo(writer.writeBoolean(false));
+            movement.writeTo(writer.writeByte(TAG));
         }
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import org.signonce.ledger.store.LruCache;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.crypto.NetworkId;
@@ -22,19 +23,23 @@ public record StoredMovementPage(PublicKey account, long newestIndex, long netAm
         for (Entry entry : entries) {
             AccountMovement movement = switch (entry.movement()) {
                 case StoredMovement.Inline inline -> inline.movement();
-                case StoredMovement.Payment payment ->
-                    AccountMovement.ofPayment(bundles.getOrLoad(
+                case StoredMovement.Payment payment -> {
+                    Spend spend = bundles.getOrLoad(
                                     payment.logPosition(),
                                     position -> readSpends(networkId, commandReader.apply(position)))
                             .get(payment.bundleIndex())
-                            .spend());
+                            .spend();
+                    yield payment.isClaimed()
+                            ? AccountMovement.ofClaimedPayment(spend, payment.amount())
+                            : AccountMovement.ofPayment(spend);
+                }
             };
             expanded.add(new MovementPage.Entry(entry.height(), movement));
         }
         return new MovementPage(account, newestIndex, netAmount, expanded);
     }
 
-    private static List<SignedSpend> readSpends(NetworkId networkId, byte[] command) {
+    static List<SignedSpend> readSpends(NetworkId networkId, byte[] command) {
         return ((Command.SettleCertificates) Command.CODEC.decode(networkId, command)).spends();
     }
 }

@@ -18,7 +18,7 @@ public final class HistoryIndex {
     public enum Kind {
         OPERATION(1),
         CLOSED_LOCK(2),
-        SPEND_NOTE(3),
+        SPEND_ANNOTATION(3),
         EVIDENCE(4),
         REFUND(5);
 

@@ -30,7 +30,8 @@ class AccountHistoryTest {
                 new Simulation(1, networkId).addClientMachine("ledger").boot().getStorage();
         var accounts = new AccountHistory(networkId, new HistoryFile(storage.getDisk(), storage.createIoQueue()), 7);
         for (int index = 1; index <= MOVEMENT_COUNT; index++) {
-            accounts.add(account, Math.ceilDiv(index, MOVEMENTS_PER_BATCH), new StoredMovement.Payment(index, 1, 0));
+            accounts.add(
+                    account, Math.ceilDiv(index, MOVEMENTS_PER_BATCH), new StoredMovement.Payment(index, 1, 0, false));
         }
 
         IntStream boundaries =

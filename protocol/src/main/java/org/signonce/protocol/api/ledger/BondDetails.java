@@ -10,9 +10,12 @@ import org.signonce.protocol.crypto.PublicKey;
  * An operator's bond and the accounts to which it returns.
  *
  * @param priorityClaimAmount the part of {@code status.pendingClaimAmount()} that is paid first
+ * @param releasableHeight the first batch that can release the bond unless a claim is pending, or 0 while one of the
+ *     operator's committees is not retired or the ledger does not report it
  * @param payers the {@link #MAX_PAYERS} largest shares, in descending order
  */
-public record BondDetails(BondStatus status, long priorityClaimAmount, List<Payer> payers) implements Encodable {
+public record BondDetails(BondStatus status, long priorityClaimAmount, long releasableHeight, List<Payer> payers)
+        implements Encodable {
     public static final int MAX_PAYERS = 256;
 
     /** @param amount what a release would return to {@code account} now */
@@ -33,18 +36,22 @@ public record BondDetails(BondStatus status, long priorityClaimAmount, List<Paye
 
     /** Converts the answer of a ledger that records no payers. */
     public static BondDetails fromStatus(BondStatus status) {
-        return new BondDetails(status, 0, List.of());
+        return new BondDetails(status, 0, 0, List.of());
     }
 
     public static BondDetails readFrom(ByteReader reader) {
         return new BondDetails(
                 BondStatus.readFrom(reader),
                 reader.readVarint(),
+                reader.readVarint(),
                 reader.readList("payer count", MAX_PAYERS, Payer::readFrom));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.write(status).writeVarint(priorityClaimAmount).writeList(payers);
+        writer.write(status)
+                .writeVarint(priorityClaimAmount)
+                .writeVarint(releasableHeight)
+                .writeList(payers);
     }
 }

@@ -1,0 +1,96 @@
+package org.signonce.ledger.state;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.api.ledger.ReversalKeyPage;
+import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** One partition's copy of the accounts' reversal keys, and of the replaced keys that may still reverse. */
+final class ReversalKeys {
+    private record Grant(PublicKey account, PublicKey key) {}
+
+    /** The accounts whose current key is one key. */
+    private static final class AccountSet {
+        private final TreeSet<PublicKey> accounts = new TreeSet<>();
+        private long checksum;
+    }
+
+    private final Map<PublicKey, PublicKey> keysByAccount = new LinkedHashMap<>();
+    private final Map<PublicKey, AccountSet> accountSetsByKey = new HashMap<>();
+    private final Map<Grant, Long> graceEndHeights = new LinkedHashMap<>();
+
+    ReversalKeyPage getAccounts(ReversalKeyQuery query, long sealedHeight) {
+        AccountSet set = accountSetsByKey.getOrDefault(query.reversalKey(), new AccountSet());
+        List<PublicKey> accounts = new ArrayList<>();
+        Iterator<PublicKey> remaining = (query.previousAccount() == null
+                        ? set.accounts
+                        : set.accounts.tailSet(query.previousAccount(), false))
+                .iterator();
+        while (accounts.size() < query.limit() && remaining.hasNext()) {
+            accounts.add(remaining.next());
+        }
+        return new ReversalKeyPage(accounts, set.checksum, sealedHeight);
+    }
+
+    @Nullable
+    PublicKey findKey(PublicKey account) {
+        return keysByAccount.get(account);
+    }
+
+    /** Returns the last batch of the grace period of a replaced {@code key}, or 0 if it has none. */
+    long getGraceEndHeight(PublicKey account, PublicKey key) {
+        return graceEndHeights.getOrDefault(new Grant(account, key), 0L);
+    }
+
+    /** @param graceEndHeight for the key that this one replaces, or 0 if that loses its authority at once */
+    void register(PublicKey account, PublicKey key, long graceEndHeight) {
+        PublicKey previousKey = keysByAccount.put(account, key);
+        if (previousKey != null) {
+            AccountSet previousSet = Objects.requireNonNull(accountSetsByKey.get(previousKey));
+            previousSet.accounts.remove(account);
+            previousSet.checksum -= account.point().word0();
+            if (previousSet.accounts.isEmpty()) {
+                accountSetsByKey.remove(previousKey);
+            }
+            if (graceEndHeight > 0 && !previousKey.equals(key)) {
+                graceEndHeights.merge(new Grant(account, previousKey), graceEndHeight, Math::max);
+            }
+        }
+        AccountSet set = accountSetsByKey.computeIfAbsent(key, _ -> new AccountSet());
+        set.accounts.add(account);
+        set.checksum += account.point().word0();
+    }
+
+    void save(ByteWriter writer) {
+        writer.writeVarint(keysByAccount.size());
+        keysByAccount.forEach((account, key) -> writer.write(account).write(key));
+    }
+
+    void restore(ByteReader reader) {
+        SnapshotParts.readEach(reader, () -> register(PublicKey.readFrom(reader), PublicKey.readFrom(reader), 0));
+    }
+
+    void saveReplacedKeys(ByteWriter writer) {
+        writer.writeVarint(graceEndHeights.size());
+        graceEndHeights.forEach((grant, height) ->
+                writer.write(grant.account()).write(grant.key()).writeVarint(height));
+    }
+
+    void restoreReplacedKeys(ByteReader reader) {
+        SnapshotParts.readEach(
+                reader,
+                () -> graceEndHeights.put(
+                        new Grant(PublicKey.readFrom(reader), PublicKey.readFrom(reader)), reader.readVarint()));
+    }
+}

@@ -1,0 +1,81 @@
+package org.signonce.ledger.state;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+
+/**
+ * Which settlement rules apply to a batch. Version 2 starts at a logged height, the same in all partitions, so a log
+ * of the first release replays to the batches that were signed.
+ */
+public final class Rules {
+    /** A reserve is summed per payee and period, and a reversal window spans at most this many periods. */
+    private static final int PERIODS_PER_WINDOW = 24;
+
+    private final long batchIntervalMillis;
+
+    /** By the first batch to which they apply. They are logged, because settings and margins can change. */
+    private final TreeMap<Long, Command.SetWindows> windowsByHeight = new TreeMap<>();
+
+    private long version2Height;
+
+    Rules(long batchIntervalMillis) {
+        this.batchIntervalMillis = batchIntervalMillis;
+    }
+
+    /** Returns the first batch under version 2, or 0 while none is scheduled. */
+    public long getVersion2Height() {
+        return version2Height;
+    }
+
+    /** Returns the newest logged windows, or null if there are none. */
+    public Command.@Nullable SetWindows findWindows() {
+        return windowsByHeight.isEmpty() ? null : windowsByHeight.lastEntry().getValue();
+    }
+
+    boolean isVersion2(long height) {
+        return version2Height != 0 && height >= version2Height;
+    }
+
+    void schedule(long height) {
+        version2Height = height;
+    }
+
+    void setWindows(long firstHeight, Command.SetWindows windows) {
+        windowsByHeight.put(firstHeight, windows);
+    }
+
+    /** Returns the last batch of the reversal window of a payment in batch {@code height}, or 0 if it has none. */
+    long getWindowEndHeight(long height) {
+        Map.Entry<Long, Command.SetWindows> windows = windowsByHeight.floorEntry(height);
+        if (windows == null || !isVersion2(height)) {
+            return 0;
+        }
+        long windowBatches = Math.ceilDiv(windows.getValue().reversalWindowMillis(), batchIntervalMillis);
+        long periodBatches = Math.ceilDiv(windowBatches, PERIODS_PER_WINDOW);
+        return Math.ceilDiv(height + windowBatches, periodBatches) * periodBatches;
+    }
+
+    /** Returns the last batch of the grace period of a reversal key replaced in batch {@code height}, or 0 if it has none. */
+    long getGraceEndHeight(long height) {
+        Command.SetWindows windows = findWindows();
+        return windows == null || !isVersion2(height)
+                ? 0
+                : height + Math.ceilDiv(windows.gracePeriodMillis(), batchIntervalMillis);
+    }
+
+    void save(ByteWriter writer) {
+        writer.writeVarint(version2Height).writeVarint(windowsByHeight.size());
+        windowsByHeight.forEach((height, windows) -> writer.writeVarint(height).write(windows));
+    }
+
+    void restore(ByteReader reader) {
+        version2Height = reader.readVarint();
+        SnapshotParts.readEach(
+                reader,
+                () -> windowsByHeight.put(reader.readVarint(), (Command.SetWindows) Command.CODEC.read(reader)));
+    }
+}

@@ -1,0 +1,102 @@
+package org.signonce.ledger.state;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.ClaimTotals;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+
+/**
+ * Derives from the batches of rules version 1 what version 2 tracks and a snapshot of the first release lacks: the payers
+ * of bonds, the claims, what bonds paid of them, and the debts. It runs once, as the first batch of version 2 closes.
+ *
+ * <p>It blocks the event loop, and reads one small record per certificate bundle of each batch that it cannot skip. A
+ * network that had no bond and no equivocation skips all.
+ */
+final class RulesMigration {
+    private final NetworkId networkId;
+    private final PartitionData data;
+    private final LongFunction<byte[]> commandReader;
+
+    RulesMigration(NetworkId networkId, PartitionData data, LongFunction<byte[]> commandReader) {
+        this.networkId = networkId;
+        this.data = data;
+        this.commandReader = commandReader;
+    }
+
+    void run() {
+        data.accounts().announceDebts();
+        boolean mayHaveClaims = data.evidenceFeed().getSize() > 0;
+        boolean hadBonds = false;
+        for (long height = 1; height <= data.archive().getSealedHeight(); height++) {
+            BatchArchive.Contents contents = data.archive().readContents(height);
+            boolean hasBonds = contents.summaries()
+                            .get(LedgerRouting.COORDINATOR_PARTITION)
+                            .totals()
+                            .bonds()
+                    > 0;
+            if (mayHaveClaims || hadBonds || hasBonds) {
+                long batchHeight = height;
+                data.archive().visitBlocks(contents, block -> scanBlock(block, batchHeight));
+            }
+            hadBonds = hasBonds;
+        }
+    }
+
+    private void scanBlock(ExportBlock block, long height) {
+        if (block.logPosition() == ExportBlock.INLINE) {
+            ByteReader entries = new ByteReader(networkId, block.data());
+            while (entries.getRemaining() > 0) {
+                scanEntry(new ByteReader(networkId, entries.readBytes("entry", Integer.MAX_VALUE)), height);
+            }
+            return;
+        }
+        List<SignedSpend> spends = null;
+        for (int index = 0; index < block.data().length; index++) {
+            if (block.data()[index] == Outcome.CLAIMED.getId()) {
+                if (spends == null) {
+                    spends = StoredMovementPage.readSpends(networkId, commandReader.apply(block.logPosition()));
+                }
+                addClaim(spends.get(index).spend(), block.logPosition(), index);
+            }
+        }
+    }
+
+    private void scanEntry(ByteReader entry, long height) {
+        int tag = entry.readByte();
+        if (tag == Entries.BOND_POSTING_TAG || tag == Entries.CLAIM_PAYMENT_TAG) {
+            Hash id = Hash.readFrom(entry);
+            PublicKey source = PublicKey.readFrom(entry);
+            PublicKey target = PublicKey.readFrom(entry);
+            long amount = entry.readVarint();
+            if (tag == Entries.BOND_POSTING_TAG) {
+                data.batch().sendToBonds(new Credit.BondPayer(target, source, amount, height));
+            } else {
+                data.batch().broadcast(new Credit.ClaimPaymentNotice(id, target, amount));
+            }
+        }
+    }
+
+    private void addClaim(Spend spend, long logPosition, int bundleIndex) {
+        SpendAnnotation annotation = Objects.requireNonNull(data.spends().findAnnotation(spend.id()));
+        annotation.isPriorityClaim = true;
+        data.spends().replaceAnnotation(spend.id(), annotation);
+        data.claims()
+                .addToTotals(
+                        spend.payee().key(),
+                        new ClaimTotals(1, spend.amount(), 0, annotation.getOutstandingAmount(spend)));
+        if (spend.getPayeeLock() == null) {
+            data.batch()
+                    .recordMovement(
+                            spend.payee().key(),
+                            new StoredMovement.Payment(0, logPosition, bundleIndex, /* isClaimed= */ true));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package org.signonce.ledger.state;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.store.HistoryIndex;
+import org.signonce.ledger.store.RowIndex;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.crypto.Hash;
+
+/** Looks up and annotates what has happened to a spend. Its first input's lock is where both are found. */
+final class SpendRecords {
+    /** Bounds the certificates from which one conflicting spend yields evidence. It does not bound what is paid. */
+    private static final int MAX_CONFLICTS = 4;
+
+    private final LockTable locks;
+    private final SpendHistory spendHistory;
+    private final HistoryIndex historyIndex;
+    private final SpendFeed spendFeed;
+
+    SpendRecords(LockTable locks, SpendHistory spendHistory, HistoryIndex historyIndex, SpendFeed spendFeed) {
+        this.locks = locks;
+        this.spendHistory = spendHistory;
+        this.historyIndex = historyIndex;
+        this.spendFeed = spendFeed;
+    }
+
+    /** Adds the lock of each input to {@code inputLocks} and returns null, or returns why an input is invalid. */
+    @Nullable
+    Outcome resolveInputs(Spend spend, List<LockEntry> inputLocks) {
+        for (Input input : spend.inputs()) {
+            LockEntry lock = locks.find(input.lockId());
+            if (lock == null) {
+                return Outcome.UNKNOWN_LOCK;
+            }
+            RefusalCode refusal = SpendValidator.checkInput(
+                    spend, input, lock.terms().owner(), lock.terms().committeeId(), lock.amount());
+            if (refusal != null) {
+                return Outcome.fromRefusal(refusal);
+            }
+            inputLocks.add(lock);
+        }
+        return null;
+    }
+
+    /** Returns the decision on the spend's certificate, or null if none has taken effect. */
+    @Nullable
+    Decision findCertificateDecision(Spend spend, LockEntry firstLock, SpendAnnotation annotation) {
+        if (annotation.claim != null) {
+            return annotation.claim;
+        }
+        // Settled ranges are disjoint, so a settled spend is the only one that overlaps its own input.
+        List<SpendHistory.SpentRange> records =
+                findOverlaps(firstLock, spend.inputs().getFirst(), 1);
+        return !records.isEmpty() && records.getFirst().spendId().equals(spend.id())
+                ? records.getFirst().decision()
+                : null;
+    }
+
+    /** Returns one record for each of up to {@link #MAX_CONFLICTS} other settled spends that overlap {@code spend}. */
+    List<SpendHistory.SpentRange> findConflicts(Spend spend, List<LockEntry> inputLocks) {
+        Map<Hash, SpendHistory.SpentRange> recordsBySpendId = new LinkedHashMap<>();
+        for (int index = 0; index < inputLocks.size(); index++) {
+            for (SpendHistory.SpentRange record :
+                    findOverlaps(inputLocks.get(index), spend.inputs().get(index), MAX_CONFLICTS)) {
+                if (!record.spendId().equals(spend.id()) && recordsBySpendId.size() < MAX_CONFLICTS) {
+                    recordsBySpendId.put(record.spendId(), record);
+                }
+            }
+        }
+        return recordsBySpendId.isEmpty() ? List.of() : List.copyOf(recordsBySpendId.values());
+    }
+
+    /** Returns the maximal ranges of {@code input} that no spend has consumed, in ascending order. */
+    List<Input> findUnspentRanges(LockEntry lock, Input input) {
+        IntervalSet spent = lock.spentCoins().ranges();
+        TreeMap<Long, Long> endsByStart = new TreeMap<>();
+        if (lock.spentCoins().isExact()) {
+            for (int index = 0; index < spent.getIntervalCount(); index++) {
+                endsByStart.put(spent.getStart(index), spent.getEnd(index));
+            }
+        } else {
+            // Some gaps were merged away, and only the history shows them.
+            findOverlaps(lock, input, Integer.MAX_VALUE).forEach(range -> endsByStart.put(range.offset(), range.end()));
+        }
+        List<Input> unspent = new ArrayList<>();
+        long offset = input.offset();
+        for (Map.Entry<Long, Long> range : endsByStart.headMap(input.end()).entrySet()) {
+            if (range.getKey() > offset) {
+                unspent.add(new Input(input.lockId(), offset, range.getKey() - offset));
+            }
+            offset = Math.max(offset, range.getValue());
+        }
+        if (offset < input.end()) {
+            unspent.add(new Input(input.lockId(), offset, input.end() - offset));
+        }
+        return unspent;
+    }
+
+    /** Consumes the inputs, all of which are unspent ranges of live locks. */
+    void recordSettlement(
+            Spend spend, List<LockEntry> inputLocks, Decision decision, long logPosition, int bundleIndex) {
+        for (int index = 0; index < inputLocks.size(); index++) {
+            consume(spend, inputLocks.get(index), spend.inputs().get(index), decision, logPosition, bundleIndex);
+        }
+    }
+
+    /** Consumes {@code ranges}, which {@link #findUnspentRanges} returned for the live {@code lock}. */
+    void recordPartialSettlement(
+            Spend spend, LockEntry lock, List<Input> ranges, Decision decision, long logPosition, int bundleIndex) {
+        for (Input range : ranges) {
+            consume(spend, locks.getEntry(lock.row()), range, decision, logPosition, bundleIndex);
+        }
+    }
+
+    SpendAnnotation getAnnotation(Spend spend, LockEntry firstLock) {
+        SpendAnnotation annotation = firstLock.hasSpendAnnotations() ? findAnnotation(spend.id()) : null;
+        return annotation == null ? new SpendAnnotation() : annotation;
+    }
+
+    /** Returns null for a spend of another partition too. */
+    @Nullable
+    SpendAnnotation findAnnotation(Hash spendId) {
+        return historyIndex.find(HistoryIndex.Kind.SPEND_ANNOTATION, spendId, SpendAnnotation::readFrom);
+    }
+
+    void putAnnotation(Spend spend, SpendAnnotation annotation) {
+        replaceAnnotation(spend.id(), annotation);
+        int row = locks.findRow(spend.inputs().getFirst().lockId());
+        if (row != RowIndex.NO_ROW) {
+            locks.markSpendAnnotations(row);
+        }
+    }
+
+    /** Requires that the spend already has an annotation. */
+    void replaceAnnotation(Hash spendId, SpendAnnotation annotation) {
+        historyIndex.put(HistoryIndex.Kind.SPEND_ANNOTATION, spendId, annotation);
+    }
+
+    private void consume(
+            Spend spend, LockEntry lock, Input range, Decision decision, long logPosition, int bundleIndex) {
+        SpendHistory.SpentRange record = new SpendHistory.SpentRange(
+                spend.id(), range.offset(), range.amount(), decision, logPosition, bundleIndex);
+        boolean isRightmost = range.offset() >= lock.spentCoins().ranges().getHighestEnd();
+        locks.spend(lock, range, spendHistory.add(lock.historyCursor(), record, isRightmost));
+        spendFeed.add(spend, range, lock.terms());
+    }
+
+    private List<SpendHistory.SpentRange> findOverlaps(LockEntry lock, Input input, int maxCount) {
+        return lock.spentCoins().ranges().overlaps(input.offset(), input.end())
+                ? spendHistory.findOverlaps(lock.historyCursor(), input, maxCount)
+                : List.of();
+    }
+}
