@@ -14,13 +14,6 @@ public final class Histogram {
         series.observe(value);
     }
 
-    /** Records {@code count} observations of {@code value}. */
-    public void record(double value, long count) {
-        for (long index = 0; index < count; index++) {
-            record(value);
-        }
-    }
-
     /** Records a duration in a histogram whose unit is seconds. */
     public void recordNanos(long durationNanos) {
         record((double) durationNanos / 1e9);

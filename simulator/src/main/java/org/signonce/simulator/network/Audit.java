@@ -1,144 +1,139 @@
 package org.signonce.simulator.network;
 
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.SealedBatch;
-import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.api.ledger.Totals;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
 /**
- * Compares the ledger with the terminals' decisions once the faults have ended. Every merchant must hold exactly its
- * accepted sales less refunds, and every owner must have paid exactly for those, to the cent.
+ * Compares the ledger with the terminals' decisions once the faults have ended. Every merchant must hold exactly what its
+ * accepted sales were paid less refunds, and every owner must have paid exactly for those, to the coin.
  */
-record Audit(
-        Testbed testbed,
-        BlockingLedger blockingLedger,
-        VoteMonitor votes,
-        LedgerMonitor ledger,
-        List<Checkout> checkouts) {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(700);
+record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, LedgerMonitor ledger) {
+    /** Covers a lock that is stranded just after its creation, or a withheld certificate and its claim window. */
+    static final Duration SETTLEMENT_TIMEOUT = Duration.ofMinutes(4);
 
-    /** Polls until {@code check} returns null; fails with its last description of a mismatch after {@code timeout}. */
-    void awaitMatch(Duration timeout, Supplier<@Nullable String> check) {
-        long deadlineNanos = testbed.simulation.getNowNanos() + timeout.toNanos();
-        for (String mismatch = check.get(); mismatch != null; mismatch = check.get()) {
-            if (testbed.simulation.getNowNanos() > deadlineNanos) {
-                throw testbed.simulation.createFailure(mismatch + " (after waiting " + timeout + ")", null);
-            }
-            testbed.simulation.runFor(POLL_INTERVAL);
+    void checkFunds(List<Merchant> merchants, List<Shopper> shoppers, CheaterWallet cheater) {
+        awaitClaimPayments(cheater);
+        List<Sale> sales =
+                merchants.stream().flatMap(merchant -> merchant.sales.stream()).toList();
+        SpendAudit spends = readSpends(_ -> true);
+        sales.forEach(spends::checkSale);
+        spends.checkPartialPayments(cheater);
+        spends.checkClaimRanks(sales);
+        Map<PublicKey, Long> initialFunds = new LinkedHashMap<>(Map.of(cheater.getKey(), CheaterWallet.INITIAL_FUNDS));
+        shoppers.forEach(shopper -> initialFunds.put(shopper.getKey(), Shopper.INITIAL_FUNDS));
+        // Wallets keep renewing their locks and finishing their transfers, so each key is polled until it matches.
+        for (PublicKey key : spends.sumChanges().keySet()) {
+            testbed.awaitMatch(
+                    SETTLEMENT_TIMEOUT, () -> describeLedgerMismatch(key, initialFunds.getOrDefault(key, 0L)));
+        }
+        for (Shopper shopper : shoppers) {
+            testbed.awaitMatch(SETTLEMENT_TIMEOUT, () -> describeWalletMismatch(shopper));
         }
     }
 
-    /** Checks every sale, and returns by how much the sales changed the funds of each owner and merchant. */
-    Map<PublicKey, Long> checkSales() {
-        Map<PublicKey, Long> changes = new HashMap<>();
-        for (Checkout checkout : checkouts) {
-            for (Checkout.Sale sale : checkout.listAcceptedSales()) {
-                Spend spend = sale.spend;
-                awaitMatch(
-                        Duration.ofSeconds(30),
-                        () -> blockingLedger.getSpendStatus(spend).certificate() == null
-                                ? "P3: the ledger does not hold the accepted spend %s (%s)".formatted(spend.id(), sale)
-                                : null);
-                SpendStatus status = blockingLedger.getSpendStatus(spend);
-                boolean isClaim = checkAcceptedSale(sale, status);
-                changes.merge(spend.payee().key(), spend.amount() - status.refundedAmount(), Long::sum);
-                changes.merge(spend.owner(), status.refundedAmount() - (isClaim ? 0 : spend.amount()), Long::sum);
-            }
-        }
-        return changes;
-    }
-
-    /** Returns whether the sale is paid from a bond and not from its lock. */
-    private boolean checkAcceptedSale(Checkout.Sale sale, SpendStatus status) {
-        Decision decision = status.certificate();
-        boolean isClaim = decision != null && decision.outcome() == Outcome.CLAIMED;
-        boolean isSettled = decision != null && decision.outcome() == Outcome.SETTLED;
+    private void awaitClaimPayments(CheaterWallet cheater) {
+        long lastFallbackMillis = cheater.listExpiringLocks().getLast().lock().fallbackTimeMillis();
+        blockingLedger.awaitConfirmed(testbed.directory.parameters().getFirstHeightAtOrAfter(lastFallbackMillis));
         testbed.require(
-                status.reversal() == null
-                        && (isSettled
-                                || (isClaim
-                                        && testbed.scenario
-                                                .operators()
-                                                .allowsDoubleCertificates(sale.spend.committeeId()))),
-                () -> "P3: the accepted spend %s has status %s".formatted(sale.spend.id(), status));
-        testbed.require(
-                status.refundedAmount() == sale.acknowledgedRefund || status.refundedAmount() == sale.requestedRefund,
-                () -> "spend %s has status %s after a refund of %d"
-                        .formatted(sale.spend.id(), status, sale.requestedRefund));
-        if (isClaim) {
-            testbed.counters.increment("accepted_claims");
-            awaitMatch(Duration.ofSeconds(15), () -> votes.hasEvidence() ? null : "P2: a claim has no evidence");
+                blockingLedger.listLocks(cheater.getKey()).size() == 1,
+                () -> "P4: a queued reclaim did not run at its fallback time");
+        testbed.simulation.runUntil(cheater::isIdle, SETTLEMENT_TIMEOUT);
+        blockingLedger.awaitBatches(1);
+        for (PublicKey operator : testbed.listColluders()) {
+            testbed.awaitMatch(
+                    SETTLEMENT_TIMEOUT,
+                    () -> blockingLedger.getBond(operator).pendingClaimAmount() == 0
+                            ? null
+                            : "liveness: a claim window does not end");
         }
-        return isClaim;
+        blockingLedger.awaitBatches(2);
+        boolean hasClaim = ledger.getDecidedSpends().stream()
+                .anyMatch(decided -> decided.decision().outcome() == Outcome.CLAIMED);
+        testbed.awaitMatch(
+                FaultHistory.RECOVERY_TIME,
+                () -> !hasClaim || votes.hasEvidence() ? null : "P2: a claim has no evidence");
     }
 
-    @Nullable
-    String describeMerchantMismatch(PublicKey merchant, long expected) {
-        long balance = blockingLedger.getAccount(merchant).balance();
-        return balance == expected ? null : "P4: a merchant holds %d, expected %d".formatted(balance, expected);
+    private SpendAudit readSpends(Predicate<Spend> condition) {
+        int threshold = testbed.scenario.operators().threshold();
+        return new SpendAudit(
+                testbed,
+                blockingLedger,
+                votes.listRequestedSpends().stream()
+                        .filter(spend -> votes.countVoters(spend) >= threshold)
+                        .filter(condition)
+                        .toList());
     }
 
-    /** Requires the expected funds both on the ledger and usable in the wallet. */
-    @Nullable
-    String describeShopperMismatch(Shopper shopper, long expectedAfterSales) {
-        PublicKey key = shopper.getKey();
-        long expected = expectedAfterSales + sumTransfers(key);
-        long funds = blockingLedger.getAccount(key).balance()
-                + blockingLedger.listLocks(key).stream()
-                        .mapToLong(LockStatus::getUnspentAmount)
-                        .sum();
-        Balance balance = shopper.getBalance();
-        shopper.refreshWallet();
-        if (funds == expected && balance != null && balance.spendable() + balance.account() == expected) {
-            return null;
-        }
-        return "P4: owner %s holds %d on the ledger and %s in the wallet, expected %d"
-                .formatted(key, funds, balance, expected);
-    }
-
-    /** Requires that all locks are reclaimed. Claims of the cheater's own spends may add to its account. */
-    @Nullable
-    String describeCheaterMismatch(Cheater cheater, long expectedAfterSales) {
-        PublicKey key = cheater.getKey();
-        long claimedAmount = ledger.getDecidedSpends().stream()
-                .filter(decided -> decided.decision().outcome() == Outcome.CLAIMED)
-                .filter(decided -> decided.spend().owner().equals(key))
-                .mapToLong(decided -> decided.spend().amount())
-                .sum();
-        long balance = blockingLedger.getAccount(key).balance();
-        return balance >= expectedAfterSales && balance <= expectedAfterSales + claimedAmount
+    private @Nullable String describeLedgerMismatch(PublicKey key, long initialFunds) {
+        long expected = initialFunds
+                + readSpends(spend ->
+                                spend.owner().equals(key) || spend.payee().key().equals(key))
+                        .sumChanges()
+                        .getOrDefault(key, 0L);
+        long funds = blockingLedger.sumFunds(key);
+        return funds == expected
                 ? null
-                : "P4: the cheater holds %d after its fallback times, expected %d plus claims of at most %d"
-                        .formatted(balance, expectedAfterSales, claimedAmount);
+                : "P4: key %s holds %d on the ledger, expected %d".formatted(key, funds, expected);
     }
 
-    /** Returns what wallet-to-wallet transfers added to the funds of {@code key}. */
-    private long sumTransfers(PublicKey key) {
-        long sum = 0;
-        for (LedgerMonitor.DecidedSpend decided : ledger.getDecidedSpends()) {
-            Spend spend = decided.spend();
-            boolean isSale = checkouts.stream().anyMatch(checkout -> checkout.sales.containsKey(spend.id()));
-            if (!isSale && spend.payee().key().equals(key)) {
-                sum += spend.amount();
+    /** Requires that each device shows every coin, and can use all coins except those that may be stranded. */
+    private @Nullable String describeWalletMismatch(Shopper shopper) {
+        long funds = blockingLedger.sumFunds(shopper.getKey());
+        long allowedAmount = getStrandingAllowance(shopper);
+        List<Balance> balances = shopper.listBalances();
+        shopper.refreshWallets();
+        long strandedAmount = 0;
+        for (Balance balance : balances) {
+            long unusableAmount = balance.pending() + balance.unsettled() + balance.awaitingReclaim();
+            if (balance.spendable() + balance.account() + unusableAmount != funds) {
+                return "P4: owner %s holds %d on the ledger, but its wallet shows %s"
+                        .formatted(shopper.getKey(), funds, balance);
             }
-            if (!isSale && spend.owner().equals(key) && decided.decision().outcome() != Outcome.CLAIMED) {
-                sum -= spend.amount();
+            if (unusableAmount > allowedAmount) {
+                return Rule.NO_STRANDED_COINS.describeViolation(
+                        "at most %d coins of owner %s may be stranded, but its wallet shows %s",
+                        allowedAmount, shopper.getKey(), balance);
             }
+            strandedAmount = Math.max(strandedAmount, unusableAmount);
         }
-        return sum;
+        testbed.counters.add("stranded_coins", strandedAmount);
+        return null;
+    }
+
+    /** Returns how many coins may still wait for their fallback time at the end of the run. */
+    private long getStrandingAllowance(Shopper shopper) {
+        Scenario scenario = testbed.scenario;
+        if (shopper.mustRecoverEveryCoin()
+                || scenario.settings().lockLifetimeMillis() < Scenario.LONG_LOCK_LIFETIME_MILLIS) {
+            return 0;
+        }
+        if (!scenario.operators().hasHonestQuorum(0)) {
+            return Long.MAX_VALUE;
+        }
+        List<Spend> spends = votes.listRequestedSpends().stream()
+                .filter(spend -> spend.owner().equals(shopper.getKey()))
+                .toList();
+        // A certificate with colluders' votes leaves fewer than k honest operators clear of a spend that lost to it.
+        Predicate<Spend> canSplitVotes =
+                spend -> !ledger.isDecided(spend) || scenario.operators().colluderCount() > 0;
+        return spends.stream()
+                .filter(spend -> !ledger.isDecided(spend))
+                .filter(spend -> spends.stream().filter(canSplitVotes).anyMatch(spend::conflictsWith))
+                .mapToLong(Spend::amount)
+                .sum();
     }
 
     /** Checks the hash chain, and that every batch conserves the issued value. */

@@ -8,12 +8,14 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
@@ -36,12 +38,18 @@ public final class BlockingLedger {
         issuedAmount += amount;
     }
 
-    public long getIssuedAmount() {
-        return issuedAmount;
+    /** Returns all money issued so far, with the genesis bonds. */
+    long getIssuedAmount() {
+        return issuedAmount + testbed.operatorKeys.size() * Servers.getGenesisBond(testbed.scenario);
     }
 
     public void submitOperation(Operation operation, SigningKey signer) {
         submitOperation(ledger.signOperation(operation, signer));
+    }
+
+    /** Returns the ledger's decision, which may be a refusal. */
+    Decision tryOperation(Operation operation, SigningKey signer) {
+        return awaitResult(callback -> ledger.submitOperation(ledger.signOperation(operation, signer), callback));
     }
 
     public Decision submitOperation(SignedOperation operation) {
@@ -69,6 +77,33 @@ public final class BlockingLedger {
 
     public SpendStatus getSpendStatus(Spend spend) {
         return awaitResult(callback -> ledger.getSpendStatus(spend, callback));
+    }
+
+    List<SpendDetails> getSpendDetails(List<Spend> spends) {
+        return awaitResult(callback -> ledger.getSpendDetails(spends, callback));
+    }
+
+    BondStatus getBond(PublicKey operator) {
+        return awaitResult(callback -> ledger.getBond(operator, callback));
+    }
+
+    /** Returns the balance of {@code owner} plus the unspent coins of its live locks. */
+    long sumFunds(PublicKey owner) {
+        return getAccount(owner).balance()
+                + listLocks(owner).stream()
+                        .mapToLong(LockStatus::getUnspentAmount)
+                        .sum();
+    }
+
+    /** Waits until {@code batchCount} batches after the open one are confirmed. */
+    void awaitBatches(long batchCount) {
+        awaitConfirmed(getOpenHeight() + batchCount);
+    }
+
+    /** Returns the height of the first batch that is not sealed. */
+    long getOpenHeight() {
+        PartitionStatus status = awaitResult(callback -> ledger.getStatus(0, callback));
+        return status.sealedHeader().header().height() + 1;
     }
 
     /** Returns the live locks of {@code owner} in all committees. */

@@ -2,190 +2,191 @@ package org.signonce.simulator.network;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.signonce.client.guarantor.GuarantorClient;
-import org.signonce.client.guarantor.VoteOutcome;
-import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Certificate;
-import org.signonce.protocol.Input;
-import org.signonce.protocol.Lock;
-import org.signonce.protocol.LockTerms;
-import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
-import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
-import org.signonce.protocol.Spend;
-import org.signonce.protocol.Vote;
-import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.api.ledger.LockOrder;
-import org.signonce.protocol.api.ledger.LockStatus;
-import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.SignedOperation;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.runtime.Environment;
+import org.signonce.simulator.network.CheaterWallet.Coins;
 
 /**
- * An owner who signs conflicting spends. Its locks reach the accept margin during the traffic, and their reclaims are
- * queued in advance, so each runs in the first batch at the fallback time.
+ * An owner who signs conflicting spends, with the help of the colluders. The first equivocation convicts them, so the
+ * cheater starts at a random time, or only after the faults, and until then only settles coins to respend later.
  */
 final class Cheater {
-    private static final int LOCK_COUNT = 4;
-    private static final long LOCK_AMOUNT = 100_000;
-    static final long INITIAL_FUNDS = LOCK_COUNT * LOCK_AMOUNT;
-
     private static final long SLOT_AMOUNT = 100;
-    private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
+    private static final long DILUTION_AMOUNT = 5_000;
+    private static final int OPENING_ATTEMPT_COUNT = 3;
+    private static final int RECENT_SLOT_COUNT = 12;
 
     private final Testbed testbed;
-    private final List<Checkout> checkouts;
-    private final SigningKey key;
-    private final Environment environment;
-    private final LedgerClient ledger;
-    private final GuarantorClient guarantors;
-    private final List<ProvenLock> locks = new ArrayList<>();
-    private final List<Payment> earlierPayments = new ArrayList<>();
-    private long nextOffset;
+    private final CheaterWallet wallet;
+    private final List<PointOfSale> terminals;
+    private final PublicKey accomplice;
+    private final List<Coins> usedSlots = new ArrayList<>();
+    private final List<Coins> settledSlots = new ArrayList<>();
+    private final List<Payment> tappedPayments = new ArrayList<>();
+    private boolean isCheating;
 
-    Cheater(Testbed testbed, List<Checkout> checkouts) {
+    Cheater(Testbed testbed, CheaterWallet wallet, List<PointOfSale> terminals) {
         this.testbed = testbed;
-        this.checkouts = checkouts;
-        this.key = SigningKey.generate(testbed.random);
-        this.environment = testbed.simulation.addClientMachine("cheater").boot();
-        this.ledger = new LedgerClient(environment, testbed.directory, Duration.ofHours(1));
-        this.guarantors = new GuarantorClient(environment, testbed.directory);
+        this.wallet = wallet;
+        this.terminals = terminals;
+        this.accomplice = SigningKey.generate(testbed.random).getPublicKey();
     }
 
-    PublicKey getKey() {
-        return key.getPublicKey();
-    }
-
-    /** Funds the locks and queues their reclaims; runs the simulation until the ledger has confirmed them. */
-    void fundLocks(BlockingLedger blockingLedger) {
-        long earliestFallbackMillis = testbed.simulation.getWallMillis() + Scenario.ACCEPT_MARGIN_MILLIS + 8_000;
-        List<LockOrder> orders = Stream.generate(() -> new LockTerms(
-                        getKey(), 0, earliestFallbackMillis + testbed.random.nextLong(Scenario.TRAFFIC_MILLIS)))
-                .limit(LOCK_COUNT)
-                .map(terms -> new LockOrder(terms, LOCK_AMOUNT))
-                .toList();
-        SignedOperation funding = ledger.signOperation(new Operation.FundLocks(orders), key);
-        Decision decision = blockingLedger.submitOperation(funding);
-        blockingLedger.awaitConfirmed(decision.height());
-        for (Lock lock : funding.getFundedLocks(testbed.networkId)) {
-            blockingLedger.submitOperation(
-                    ledger.signOperation(new Operation.Reclaim(0, lock.computeId(testbed.networkId)), key));
+    void start() {
+        testbed.repeatDuringTraffic(400, this::makeAttempt);
+        int choice = testbed.random.nextInt(4);
+        if (choice > 0) {
+            testbed.simulation.schedule(
+                    testbed.drawDelay(choice == 1 ? 1_000 : Scenario.TRAFFIC_MILLIS), this::beginCheating);
         }
-        blockingLedger.listLocks(getKey()).stream()
-                .map(LockStatus::getProvenLock)
-                .forEach(locks::add);
-        locks.sort(Comparator.comparing(this::getLockId));
     }
 
-    long getLastFallbackMillis() {
-        return locks.stream()
-                .mapToLong(lock -> lock.lock().fallbackTimeMillis())
-                .max()
-                .orElseThrow();
-    }
-
-    /** Makes one random attempt. Its spends all overlap in a range that no earlier attempt used. */
-    void attemptFraud() {
-        long offset = nextOffset;
-        nextOffset += SLOT_AMOUNT;
-        ProvenLock lock = testbed.drawElement(locks);
-        switch (testbed.random.nextInt(6)) {
-            case 0 -> {
-                testbed.counters.increment("races");
-                checkouts.forEach(checkout -> payAt(checkout, lock, offset));
-            }
-            case 1, 2 -> {
-                collectCertificate(
-                        createOwnPayment(lock, offset),
-                        testbed.scenario.operators().threshold());
-                environment.schedule(testbed.drawDelay(10), () -> payAt(testbed.drawElement(checkouts), lock, offset));
-            }
-            case 3 -> replayPayment();
-            default -> payAt(testbed.drawElement(checkouts), lock, offset);
+    /** Pays merchants with coins that were settled at any earlier time, and asks every operator to sign them again. */
+    void respendSettledCoins(int attemptCount) {
+        for (int count = 0; count < attemptCount && !settledSlots.isEmpty(); count++) {
+            testbed.counters.increment("respends");
+            Coins slot = testbed.drawElement(settledSlots);
+            payAt(testbed.drawElement(terminals), slot);
+            testbed.simulation.schedule(Duration.ofMillis(200), () -> probeSlot(slot));
         }
-        probeEarlierRange();
     }
 
     /** Asks every operator to sign a spend that conflicts with a recent one, which reveals a lost record. */
-    void probeEarlierRange() {
-        if (!earlierPayments.isEmpty()) {
-            testbed.counters.increment("conflict_probes");
-            int count = earlierPayments.size();
-            Payment earlier = earlierPayments.get(testbed.random.nextInt(Math.max(0, count - 12), count));
-            long offset = earlier.spend().inputs().getFirst().offset() / SLOT_AMOUNT * SLOT_AMOUNT;
-            collectCertificate(
-                    createOwnPayment(earlier.locks().getFirst(), offset),
-                    testbed.scenario.operators().committeeSize());
+    void probeRecentSlot() {
+        int count = usedSlots.size();
+        if (count > 0) {
+            probeSlot(usedSlots.get(testbed.random.nextInt(Math.max(0, count - RECENT_SLOT_COUNT), count)));
         }
     }
 
+    private void beginCheating() {
+        isCheating = true;
+        for (int count = 0; count < OPENING_ATTEMPT_COUNT; count++) {
+            overlapPartly(wallet.allocateCoins(wallet.getLastingLock(), SLOT_AMOUNT));
+            payAfterOwnCertificate(wallet.allocateCoins(wallet.getLastingLock(), SLOT_AMOUNT), 1);
+        }
+        diluteClaims();
+    }
+
+    /** Makes one random attempt. Its spends all overlap in a slot that no earlier attempt used. */
+    private void makeAttempt() {
+        Coins slot = wallet.allocateCoins(wallet.drawLock(), SLOT_AMOUNT);
+        switch (testbed.random.nextInt(isCheating ? 11 : 3)) {
+            case 0, 1 -> payAt(testbed.drawElement(terminals), slot);
+            case 2 ->
+                certifyOwnSpend(drawOverlap(slot), wallet.shuffleMembers(), certificate -> {
+                    wallet.submitCertificate(certificate, Duration.ZERO);
+                    settledSlots.add(slot);
+                });
+            case 3 -> {
+                testbed.counters.increment("races");
+                terminals.forEach(terminal -> payAt(terminal, slot));
+            }
+            case 4 -> payAfterOwnCertificate(slot, 20);
+            case 5 -> payAfterOwnCertificate(slot, 2 * Scenario.ACCEPT_MARGIN_MILLIS);
+            case 6 -> replayPayment();
+            case 7 -> overlapPartly(slot);
+            case 8 -> diluteClaims();
+            default -> respendSettledCoins(1);
+        }
+        usedSlots.add(slot);
+        if (isCheating) {
+            probeRecentSlot();
+        }
+    }
+
+    private void payAfterOwnCertificate(Coins slot, long maxWithholdingMillis) {
+        certifyOwnSpend(drawOverlap(slot), wallet.shuffleMembers(), certificate -> {
+            wallet.submitCertificate(certificate, testbed.drawDelay(maxWithholdingMillis));
+            payAt(testbed.drawElement(terminals), slot);
+        });
+    }
+
+    /** Settles the first and the last coin of {@code slot} to the cheater while a merchant accepts all of it. */
+    private void overlapPartly(Coins slot) {
+        List<PublicKey> members = wallet.shuffleMembers();
+        certifyOwnSpend(
+                new Coins(slot.lock(), slot.start(), slot.start() + 1),
+                members,
+                first -> certifyOwnSpend(new Coins(slot.lock(), slot.end() - 1, slot.end()), members, last -> {
+                    testbed.counters.increment("partial_overlaps");
+                    wallet.submitCertificate(first, Duration.ZERO);
+                    wallet.submitCertificate(last, Duration.ZERO);
+                    tapCoins(testbed.drawElement(terminals), List.of(slot));
+                }));
+    }
+
+    /** Files a claim that is far larger than the victims' claims, if the colluders can certify a second spend. */
+    private void diluteClaims() {
+        Coins coins = wallet.allocateCoins(wallet.getLastingLock(), DILUTION_AMOUNT);
+        List<PublicKey> members = wallet.shuffleMembers();
+        int colluderCount = testbed.scenario.operators().colluderCount();
+        List<PublicKey> otherMembers = Stream.concat(
+                        members.stream().limit(colluderCount),
+                        members.subList(colluderCount, members.size()).reversed().stream())
+                .toList();
+        certifyOwnSpend(
+                coins,
+                members,
+                first -> certifyOwnSpend(coins, otherMembers, second -> {
+                    testbed.counters.increment("dilutions");
+                    wallet.submitCertificate(first, Duration.ZERO);
+                    wallet.submitCertificate(second, Duration.ZERO);
+                }));
+    }
+
+    private void probeSlot(Coins slot) {
+        testbed.counters.increment("conflict_probes");
+        wallet.collectVotes(
+                wallet.signPayment(drawOverlap(slot), wallet.getKey()),
+                wallet.shuffleMembers(),
+                certificate -> wallet.submitCertificate(certificate, testbed.drawDelay(20)));
+    }
+
     private void replayPayment() {
-        if (!earlierPayments.isEmpty()) {
-            Payment earlier = testbed.drawElement(earlierPayments);
-            testbed.drawElement(checkouts)
+        if (!tappedPayments.isEmpty()) {
+            Payment earlier = testbed.drawElement(tappedPayments);
+            testbed.drawElement(terminals)
                     .beginTap(earlier.spend().amount(), (_, terminal) -> terminal.accept(earlier));
         }
     }
 
-    private void payAt(Checkout checkout, ProvenLock lock, long offset) {
-        ProvenLock other = testbed.drawElement(locks);
-        List<ProvenLock> inputLocks = locks.stream()
-                .filter(candidate ->
-                        candidate.equals(lock) || (candidate.equals(other) && testbed.random.nextBoolean()))
-                .toList();
-        List<Input> inputs =
-                inputLocks.stream().map(input -> drawInput(input, offset)).toList();
-        checkout.beginTap(inputs.stream().mapToLong(Input::amount).sum(), (invoice, terminal) -> {
-            Payment payment = signPayment(inputLocks, inputs, invoice.merchant(), invoice.paymentId());
-            earlierPayments.add(payment);
-            terminal.accept(payment);
+    /** Pays with coins of {@code slot}, and perhaps with the same offsets of a second lock. */
+    private void payAt(PointOfSale terminal, Coins slot) {
+        ProvenLock other = wallet.drawLock();
+        tapCoins(
+                terminal,
+                other.equals(slot.lock()) || testbed.random.nextBoolean()
+                        ? List.of(drawOverlap(slot))
+                        : List.of(drawOverlap(slot), drawOverlap(new Coins(other, slot.start(), slot.end()))));
+    }
+
+    private void tapCoins(PointOfSale terminal, List<Coins> coins) {
+        terminal.beginTap(coins.stream().mapToLong(Coins::getAmount).sum(), (invoice, reader) -> {
+            Payment payment = wallet.signPayment(coins, invoice);
+            tappedPayments.add(payment);
+            reader.accept(payment);
         });
     }
 
-    /** Asks {@code operatorCount} operators directly. A resulting certificate is withheld for a random time. */
-    private void collectCertificate(Payment payment, int operatorCount) {
-        List<Vote> votes = new ArrayList<>();
-        List<PublicKey> operators = testbed.directory.committees().getFirst().operators();
-        for (PublicKey operator : operators.subList(0, operatorCount)) {
-            guarantors.requestVotes(operator, List.of(payment), VOTE_TIMEOUT, outcomes -> {
-                if (outcomes.getFirst() instanceof VoteOutcome.Voted voted
-                        && votes.add(voted.vote())
-                        && votes.size() == testbed.scenario.operators().threshold()) {
-                    Certificate certificate = new Certificate(payment.signedSpend(), List.copyOf(votes));
-                    testbed.counters.increment("withheld_certificates");
-                    environment.schedule(
-                            testbed.drawDelay(testbed.random.nextBoolean() ? 20 : 2 * Scenario.ACCEPT_MARGIN_MILLIS),
-                            () -> ledger.submitCertificates(List.of(certificate), _ -> {}));
-                }
-            });
-        }
+    /** Asks the first k of {@code members} to vote for a spend to the cheater or its accomplice. */
+    private void certifyOwnSpend(Coins coins, List<PublicKey> members, Consumer<Certificate> onCertified) {
+        wallet.collectVotes(
+                wallet.signPayment(coins, testbed.random.nextBoolean() ? wallet.getKey() : accomplice),
+                members.subList(0, testbed.scenario.operators().threshold()),
+                onCertified);
     }
 
-    private Payment createOwnPayment(ProvenLock lock, long offset) {
-        return signPayment(
-                List.of(lock), List.of(drawInput(lock, offset)), getKey(), PaymentId.createRandom(0, testbed.random));
-    }
-
-    /** Returns a random range that contains the middle of the slot at {@code offset}. */
-    private Input drawInput(ProvenLock lock, long offset) {
-        long start = offset + testbed.random.nextLong(SLOT_AMOUNT / 2);
-        long end = offset + SLOT_AMOUNT - testbed.random.nextLong(SLOT_AMOUNT / 2);
-        return new Input(getLockId(lock), start, end - start);
-    }
-
-    private Payment signPayment(List<ProvenLock> inputLocks, List<Input> inputs, PublicKey payee, PaymentId paymentId) {
-        Spend spend = new Spend(testbed.networkId, getKey(), 0, inputs, new Payee.Account(payee), paymentId);
-        return new Payment(spend.sign(key), inputLocks);
-    }
-
-    private Hash getLockId(ProvenLock lock) {
-        return lock.lock().computeId(testbed.networkId);
+    /** Returns a random range that contains the middle of {@code slot}. */
+    private Coins drawOverlap(Coins slot) {
+        long half = slot.getAmount() / 2;
+        return new Coins(
+                slot.lock(), slot.start() + testbed.random.nextLong(half), slot.end() - testbed.random.nextLong(half));
     }
 }

@@ -2,7 +2,6 @@ package org.signonce.simulator.network;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -16,64 +15,31 @@ import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.terminal.TerminalObserver;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.SignedSpend;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
-import org.signonce.protocol.api.gateway.RefundRequest;
-import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
+import org.signonce.simulator.network.Sale.State;
 
-/** A merchant with one terminal host, and the record of what that terminal decided. */
-final class Checkout implements TerminalObserver {
+/** A terminal of the SDK on a machine that can fail, and the record of what that terminal decided. */
+final class Checkout implements PointOfSale, TerminalObserver {
     private static final Duration TAP_TIMEOUT = Duration.ofMillis(300);
-
-    enum State {
-        SUBMITTED,
-        SENT,
-        ACCEPTED,
-        FAILED
-    }
-
-    /** One tap that received a payment. */
-    static final class Sale {
-        final Payment payment;
-        final Spend spend;
-        State state = State.SUBMITTED;
-        long decisionMillis;
-        long requestedRefund;
-        long acknowledgedRefund;
-
-        private Sale(Payment payment) {
-            this.payment = payment;
-            this.spend = payment.spend();
-        }
-
-        @Override
-        public String toString() {
-            return "%s at time_ms=%d".formatted(state, decisionMillis);
-        }
-    }
 
     private record Instance(Environment environment, TerminalHost host) {}
 
-    final SigningKey merchantKey;
-    final Map<Hash, Sale> sales = new LinkedHashMap<>();
+    private final Map<Hash, Sale> sales = new LinkedHashMap<>();
     private final Testbed testbed;
     private final VoteMonitor votes;
+    private final Merchant merchant;
     private final Consumer<Payment> onReversing;
     private final GatewayCredential terminalCredential;
-    private final GatewayCredential merchantCredential;
     private @Nullable Instance instance;
 
-    Checkout(Testbed testbed, VoteMonitor votes, int index, Consumer<Payment> onReversing) {
+    Checkout(Testbed testbed, VoteMonitor votes, Merchant merchant, int index, Consumer<Payment> onReversing) {
         this.onReversing = onReversing;
         this.testbed = testbed;
         this.votes = votes;
-        this.merchantKey = SigningKey.generate(testbed.random);
-        TokenAuthority authority = new TokenAuthority(testbed.acquirerSecrets.tokenSecret());
-        this.terminalCredential = authority.issueTerminalCredential(merchantKey.getPublicKey(), index + 1L);
-        this.merchantCredential = authority.issueMerchantCredential(merchantKey.getPublicKey());
+        this.merchant = merchant;
+        this.terminalCredential = merchant.issueTerminalCredential(index + 1L);
         String name = "terminal-" + index;
         new Host(
                 testbed,
@@ -98,8 +64,8 @@ final class Checkout implements TerminalObserver {
         }
     }
 
-    /** Starts a tap if the terminal is up. {@code payer} receives the invoice and may answer with a payment. */
-    void beginTap(long amount, BiConsumer<Invoice, Consumer<Payment>> payer) {
+    @Override
+    public void beginTap(long amount, BiConsumer<Invoice, Consumer<Payment>> payer) {
         Instance current = instance;
         if (current != null) {
             current.environment().execute(() -> {
@@ -123,7 +89,7 @@ final class Checkout implements TerminalObserver {
                                     testbed.require(!result.isAccepted(), () -> "P4: a replayed payment was accepted"));
             return;
         }
-        Sale sale = new Sale(payment);
+        Sale sale = merchant.addSale(payment);
         sales.put(payment.id(), sale);
         current.host().submit(tap, payment, TAP_TIMEOUT, result -> recordResult(sale, result));
         if (testbed.random.nextInt(15) == 0) {
@@ -158,33 +124,8 @@ final class Checkout implements TerminalObserver {
         sale.decisionMillis = testbed.simulation.getNowNanos() / 1_000_000;
     }
 
-    /** Asks to refund part of a random accepted sale. A repetition uses the same refund ID and amount. */
-    void refundSale() {
-        Instance current = instance;
-        List<Sale> accepted = listAcceptedSales();
-        if (current == null || accepted.isEmpty()) {
-            return;
-        }
-        Sale sale = testbed.drawElement(accepted);
-        sale.requestedRefund = Math.ceilDiv(sale.spend.amount(), 2);
-        RefundRequest request = new RefundRequest(merchantCredential, sale.spend, 1, sale.requestedRefund);
-        current.environment()
-                .execute(() -> current.host().refund(request, Duration.ofSeconds(3), outcome -> {
-                    if (outcome.refusal() == null) {
-                        sale.acknowledgedRefund = sale.requestedRefund;
-                        testbed.counters.increment("refunds");
-                    }
-                }));
-    }
-
-    List<Sale> listAcceptedSales() {
-        return sales.values().stream()
-                .filter(sale -> sale.state == State.ACCEPTED)
-                .toList();
-    }
-
-    /** Returns whether every tap is decided and every reversal has its receipt. */
-    boolean isIdle() {
+    @Override
+    public boolean isIdle() {
         return instance != null
                 && instance.host().getPendingReversalCount() == 0
                 && sales.values().stream().allMatch(sale -> sale.state == State.ACCEPTED || sale.state == State.FAILED);

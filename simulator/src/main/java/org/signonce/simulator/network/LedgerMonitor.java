@@ -19,6 +19,7 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.Message;
 
 /** Checks every receipt and header that leaves the ledger: decisions are final, and no range is paid twice. */
@@ -26,13 +27,14 @@ final class LedgerMonitor {
     private static final Set<Outcome> SPENDING_OUTCOMES =
             Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
 
-    record DecidedSpend(Spend spend, Decision decision) {}
+    /** The decision on a certificate, and the time of its first receipt. */
+    record DecidedSpend(Spend spend, Decision decision, long timeNanos) {}
 
     private final Testbed testbed;
     private final VoteMonitor votes;
     private final Map<Hash, DecidedSpend> decidedSpends = new LinkedHashMap<>();
     private final Map<Hash, Decision> operationDecisions = new HashMap<>();
-    private final List<Spend> paidSpends = new ArrayList<>();
+    private final Map<PublicKey, List<DecidedSpend>> paidSpendsByOwner = new HashMap<>();
     private final Map<Long, BatchHeader> headers = new HashMap<>();
     private final Set<Hash> reversedSpendIds = new HashSet<>();
     private long sealedHeight;
@@ -52,8 +54,15 @@ final class LedgerMonitor {
         return decidedSpends.containsKey(spend.id()) && reversedSpendIds.contains(spend.id());
     }
 
-    boolean hasPaidConflictingSpend(Spend spend) {
-        return paidSpends.stream().anyMatch(spend::conflictsWith);
+    boolean isDecided(Spend spend) {
+        return decidedSpends.containsKey(spend.id());
+    }
+
+    /** Returns the certificates that consumed coins of {@code spend}, other than its own. */
+    List<DecidedSpend> listPaidConflicts(Spend spend) {
+        return paidSpendsByOwner.getOrDefault(spend.owner(), List.of()).stream()
+                .filter(paid -> paid.spend().conflictsWith(spend))
+                .toList();
     }
 
     /** Returns the highest height of any header seen so far. */
@@ -112,9 +121,10 @@ final class LedgerMonitor {
                 testbed.counters.increment("certificate", decision.outcome());
                 continue;
             }
-            DecidedSpend earlier = decidedSpends.putIfAbsent(spend.id(), new DecidedSpend(spend, decision));
+            DecidedSpend decided = new DecidedSpend(spend, decision, testbed.simulation.getNowNanos());
+            DecidedSpend earlier = decidedSpends.putIfAbsent(spend.id(), decided);
             if (earlier == null) {
-                checkFirstDecision(spend, decision.outcome());
+                checkFirstDecision(decided);
             } else {
                 testbed.require(
                         earlier.decision().equals(decision),
@@ -124,7 +134,9 @@ final class LedgerMonitor {
         }
     }
 
-    private void checkFirstDecision(Spend spend, Outcome outcome) {
+    private void checkFirstDecision(DecidedSpend decided) {
+        Spend spend = decided.spend();
+        Outcome outcome = decided.decision().outcome();
         testbed.counters.increment("certificate", outcome);
         testbed.require(
                 votes.countVoters(spend) >= testbed.scenario.operators().threshold(),
@@ -135,11 +147,11 @@ final class LedgerMonitor {
                     () -> "P2: spend %s is a second certificate, with too few equivocators".formatted(spend.id()));
             return;
         }
-        for (Spend paid : paidSpends) {
-            testbed.require(
-                    !paid.conflictsWith(spend),
-                    () -> "the ledger paid the conflicting spends %s and %s".formatted(paid.id(), spend.id()));
-        }
-        paidSpends.add(spend);
+        List<DecidedSpend> conflicts = listPaidConflicts(spend);
+        testbed.require(
+                conflicts.isEmpty(),
+                () -> "the ledger paid the conflicting spends %s and %s"
+                        .formatted(conflicts.getFirst().spend().id(), spend.id()));
+        paidSpendsByOwner.computeIfAbsent(spend.owner(), _ -> new ArrayList<>()).add(decided);
     }
 }

@@ -1,51 +1,65 @@
 package org.signonce.simulator.network;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 
 /**
  * One run of a whole network: wallets, terminals, gateways, guarantors, ledger and watchtowers, with a cheating owner,
- * corrupted requests, perhaps a dishonest operator, and random faults. Monitors check each message as it is sent. After
+ * corrupted requests, perhaps colluding operators, and random faults. Monitors check each message as it is sent. After
  * the faults end, payments must work again and the ledger must match the terminals' decisions.
  */
 public final class NetworkSimulation {
-    private static final long BOND_AMOUNT = 10_000_000;
+    private static final long AMPLE_BOND = 10_000_000;
+    private static final long MAX_SMALL_BOND = 100;
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(40);
-
-    /** Covers a lock that is stranded just after its creation, and the claim window after that. */
-    private static final Duration SETTLEMENT_TIMEOUT = Duration.ofMinutes(4);
 
     private final Testbed testbed;
     private final Servers servers;
     private final BlockingLedger blockingLedger;
     private final LedgerMonitor ledgerMonitor;
+    private final AcceptanceMonitor acceptances;
     private final ReturnMonitor returns;
-    private final List<Checkout> checkouts;
+    private final List<Merchant> merchants = new ArrayList<>();
+    private final List<Checkout> checkouts = new ArrayList<>();
+    private final List<DirectTerminal> directTerminals = new ArrayList<>();
     private final List<Shopper> shoppers;
+    private final CheaterWallet cheaterWallet;
     private final Cheater cheater;
     private final Audit audit;
 
-    private NetworkSimulation(long seed) {
-        testbed = new Testbed(seed, Scenario::draw);
+    private NetworkSimulation(Testbed testbed) {
+        this.testbed = testbed;
         servers = new Servers(testbed);
         blockingLedger = new BlockingLedger(testbed);
         VoteMonitor votes = new VoteMonitor(testbed);
         ledgerMonitor = new LedgerMonitor(testbed, votes);
-        returns = new ReturnMonitor(testbed, votes, ledgerMonitor);
-        checkouts = IntStream.range(0, 2)
-                .mapToObj(index -> new Checkout(testbed, votes, index, this::recordFailedTap))
-                .toList();
-        shoppers = IntStream.range(0, 3)
-                .mapToObj(index -> new Shopper(testbed, index))
-                .toList();
-        cheater = new Cheater(testbed, checkouts);
-        audit = new Audit(testbed, blockingLedger, votes, ledgerMonitor, checkouts);
+        acceptances = new AcceptanceMonitor(testbed, votes, ledgerMonitor);
+        shoppers = List.of(
+                new Shopper(testbed, 0, Shopper.Usage.RESTORED),
+                new Shopper(
+                        testbed, 1, testbed.random.nextInt(3) == 0 ? Shopper.Usage.TWO_DEVICES : Shopper.Usage.INTACT),
+                new Shopper(testbed, 2, Shopper.Usage.INTACT));
+        returns = new ReturnMonitor(testbed, votes, ledgerMonitor, shoppers);
+        for (int index = 0; index < 2; index++) {
+            Merchant merchant = new Merchant(testbed, index);
+            merchants.add(merchant);
+            checkouts.add(new Checkout(testbed, votes, merchant, index, returns::addFailedTap));
+            directTerminals.add(new DirectTerminal(testbed, merchant, index, returns::addFailedTap));
+        }
+        cheaterWallet = new CheaterWallet(testbed);
+        cheater = new Cheater(
+                testbed, cheaterWallet, List.of(checkouts.getFirst(), checkouts.getLast(), directTerminals.getFirst()));
+        audit = new Audit(testbed, blockingLedger, votes, ledgerMonitor);
     }
 
     /** Runs one seed and returns its counters, or throws an error that names the violation and the seed. */
@@ -55,7 +69,12 @@ public final class NetworkSimulation {
 
     /** Like {@link #runSeed}, but first lets {@code modification} add observers or defects. */
     public static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
-        NetworkSimulation run = new NetworkSimulation(seed);
+        return runScenario(seed, Scenario::draw, modification);
+    }
+
+    static Map<String, Long> runScenario(
+            long seed, Function<RandomGenerator, Scenario> scenarioSource, Consumer<Testbed> modification) {
+        NetworkSimulation run = new NetworkSimulation(new Testbed(seed, scenarioSource));
         modification.accept(run.testbed);
         try {
             run.runPhases();
@@ -74,85 +93,126 @@ public final class NetworkSimulation {
         long firstFundedHeight = ledgerMonitor.getSealedHeight();
         runTraffic();
         checkRecovery();
-        returns.awaitDeadlines();
-        checkSettlement();
+        respendSettledCoins();
+        checkReserves();
+        if (acceptances.hasStoredConviction()) {
+            new RestartCheck(testbed, cheaterWallet, directTerminals.getFirst()).offerPaymentsToRestartedGateway();
+            awaitIdleTerminals();
+        }
+        audit.checkFunds(merchants, shoppers, cheaterWallet);
         audit.checkBatches(firstFundedHeight);
+        new PolicyCheck(testbed, blockingLedger).closeCommittees();
         testbed.counters.add("events", testbed.simulation.getEventCount());
         testbed.counters.add("simulated_seconds", testbed.simulation.getNowNanos() / 1_000_000_000);
         testbed.counters.add("trace_checksum", testbed.simulation.getTraceHash() >>> 40);
     }
 
     private void fundAccounts() {
-        PublicKey reversalKey = testbed.acquirerSecrets.reversalKey().getPublicKey();
-        for (Checkout checkout : checkouts) {
-            blockingLedger.submitOperation(new Operation.RegisterReversalKey(reversalKey), checkout.merchantKey);
+        for (Merchant merchant : merchants) {
+            blockingLedger.submitOperation(new Operation.RegisterReversalKey(getReversalKey()), merchant.key);
         }
-        blockingLedger.issueFunds(testbed.issuerKey.getPublicKey(), BOND_AMOUNT);
-        blockingLedger.submitOperation(
-                new Operation.PostBond(testbed.operatorKeys.getFirst().getPublicKey(), BOND_AMOUNT), testbed.issuerKey);
+        for (PublicKey colluder : testbed.listColluders()) {
+            long bond = testbed.scenario.settings().hasSmallBonds()
+                    ? testbed.random.nextLong(1, MAX_SMALL_BOND)
+                    : AMPLE_BOND;
+            blockingLedger.issueFunds(testbed.issuerKey.getPublicKey(), bond);
+            blockingLedger.submitOperation(new Operation.PostBond(colluder, bond), testbed.issuerKey);
+        }
         shoppers.forEach(shopper -> blockingLedger.issueFunds(shopper.getKey(), Shopper.INITIAL_FUNDS));
-        blockingLedger.issueFunds(cheater.getKey(), Cheater.INITIAL_FUNDS);
-        cheater.fundLocks(blockingLedger);
+        blockingLedger.issueFunds(cheaterWallet.getKey(), CheaterWallet.INITIAL_FUNDS);
+        cheaterWallet.fundLocks(blockingLedger);
     }
 
     private void runTraffic() {
         Runnable startTap = () -> testbed.drawElement(shoppers).payAt(testbed.drawElement(checkouts));
-        FaultInjector faults = new FaultInjector(testbed, servers, startTap);
-        faults.start();
+        new FaultInjector(testbed, servers, startTap).start();
         new RequestFuzzer(testbed).start();
+        cheater.start();
         testbed.repeatDuringTraffic(150, startTap);
+        testbed.repeatDuringTraffic(
+                1_000, () -> testbed.drawElement(shoppers).payAt(testbed.drawElement(directTerminals)));
+        testbed.repeatDuringTraffic(
+                3_000, () -> testbed.drawElement(directTerminals).replayIntoReversal());
         testbed.repeatDuringTraffic(3_000, () -> testbed.drawElement(shoppers).sendTo(testbed.drawElement(shoppers)));
-        testbed.repeatDuringTraffic(2_000, () -> testbed.drawElement(checkouts).refundSale());
-        testbed.repeatDuringTraffic(400, cheater::attemptFraud);
-        testbed.simulation.runFor(Duration.ofMillis(Scenario.TRAFFIC_MILLIS));
-        testbed.simulation.runUntil(() -> !testbed.faultHistory.hasActiveFault(), SETTLEMENT_TIMEOUT);
-    }
-
-    private void recordFailedTap(Payment payment) {
-        if (!payment.spend().owner().equals(cheater.getKey())) {
-            returns.addFailedTap(payment);
+        testbed.repeatDuringTraffic(1_500, () -> testbed.drawElement(merchants).refundRandomSale());
+        testbed.repeatDuringTraffic(1_000, () -> testbed.drawElement(merchants).withdrawBalance());
+        if (testbed.random.nextBoolean()) {
+            testbed.repeatDuringTraffic(
+                    10_000,
+                    () -> merchants
+                            .getLast()
+                            .registerReversalKey(
+                                    testbed.random.nextInt(3) == 0
+                                            ? getReversalKey()
+                                            : SigningKey.generate(testbed.random)
+                                                    .getPublicKey()));
         }
+        testbed.simulation.runFor(Duration.ofMillis(Scenario.TRAFFIC_MILLIS));
+        testbed.simulation.runUntil(() -> !testbed.faultHistory.hasActiveFault(), Audit.SETTLEMENT_TIMEOUT);
     }
 
     private void checkRecovery() {
-        audit.awaitMatch(RECOVERY_TIMEOUT, servers::describeUnreadyNodes);
+        testbed.awaitMatch(RECOVERY_TIMEOUT, servers::describeUnreadyNodes);
         returns.recordRecovery();
-        for (int count = 0; count < 10; count++) {
-            cheater.probeEarlierRange();
-        }
-        Checkout checkout = checkouts.getFirst();
-        testbed.simulation.runFor(Duration.ofSeconds(1));
-        int acceptedCount = checkout.listAcceptedSales().size();
-        audit.awaitMatch(SETTLEMENT_TIMEOUT, () -> {
-            if (checkout.listAcceptedSales().size() > acceptedCount) {
-                return null;
-            }
-            testbed.drawElement(shoppers).payAt(checkout);
-            return "liveness: no payment is accepted after the faults; " + testbed.counters.toMap();
-        });
-        audit.awaitMatch(
-                RECOVERY_TIMEOUT,
-                () -> checkouts.stream().allMatch(Checkout::isIdle) ? null : "liveness: a reversal has no receipt");
+        awaitIdleTerminals();
+        returns.awaitDeadlines();
     }
 
-    private void checkSettlement() {
-        Map<PublicKey, Long> changes = audit.checkSales();
-        long fallbackHeight = testbed.directory.parameters().getFirstHeightAtOrAfter(cheater.getLastFallbackMillis());
-        blockingLedger.awaitConfirmed(fallbackHeight);
-        testbed.require(
-                blockingLedger.listLocks(cheater.getKey()).isEmpty(),
-                () -> "P4: a queued reclaim did not run at its fallback time");
-        for (Shopper shopper : shoppers) {
-            long expected = Shopper.INITIAL_FUNDS + changes.getOrDefault(shopper.getKey(), 0L);
-            audit.awaitMatch(SETTLEMENT_TIMEOUT, () -> audit.describeShopperMismatch(shopper, expected));
+    /** Runs once the guarantors have had the time to learn every settled spend, whatever happened to them before. */
+    private void respendSettledCoins() {
+        testbed.simulation.runUntil(
+                () -> testbed.faultHistory.isHealthySince(testbed.simulation.getNowNanos()), Audit.SETTLEMENT_TIMEOUT);
+        cheater.respendSettledCoins(6);
+        testbed.simulation.runFor(Duration.ofSeconds(1));
+        for (int count = 0; count < 10; count++) {
+            cheater.probeRecentSlot();
         }
-        long cheaterFunds = Cheater.INITIAL_FUNDS + changes.getOrDefault(cheater.getKey(), 0L);
-        audit.awaitMatch(SETTLEMENT_TIMEOUT, () -> audit.describeCheaterMismatch(cheater, cheaterFunds));
-        for (Checkout checkout : checkouts) {
-            PublicKey merchant = checkout.merchantKey.getPublicKey();
-            audit.awaitMatch(
-                    SETTLEMENT_TIMEOUT,
-                    () -> audit.describeMerchantMismatch(merchant, changes.getOrDefault(merchant, 0L)));
+    }
+
+    private void checkReserves() {
+        List<ReserveCheck> checks = merchants.stream()
+                .map(merchant -> new ReserveCheck(testbed, blockingLedger, merchant))
+                .toList();
+        if (testbed.scenario.operators().hasHonestQuorum(0)) {
+            checks.getFirst().refundInsideWindow(sellUntilAccepted());
         }
+        DirectTerminal terminal = directTerminals.getFirst();
+        Payment payment = cheaterWallet.signPayment(
+                List.of(cheaterWallet.allocateCoins(cheaterWallet.getLastingLock(), 1)), terminal.createInvoice(1));
+        terminal.submitPayment(testbed.listGateways().getFirst(), payment, _ -> {});
+        checks.getFirst().refundAfterWindow();
+        terminal.reversePayment(payment, _ -> {});
+        awaitIdleTerminals();
+        returns.awaitDeadlines();
+        blockingLedger.awaitBatches(2);
+        checks.forEach(ReserveCheck::checkAccount);
+        checks.forEach(ReserveCheck::returnWithdrawals);
+    }
+
+    private Sale sellUntilAccepted() {
+        Merchant merchant = merchants.getFirst();
+        int earlierCount = merchant.sales.size();
+        testbed.awaitMatch(Audit.SETTLEMENT_TIMEOUT, () -> {
+            if (merchant.sales.size() > earlierCount && merchant.sales.getLast().state == Sale.State.ACCEPTED) {
+                return null;
+            }
+            testbed.drawElement(shoppers).payAt(checkouts.getFirst());
+            return "liveness: no payment is accepted after the faults; " + testbed.counters.toMap();
+        });
+        return merchant.sales.getLast();
+    }
+
+    private void awaitIdleTerminals() {
+        testbed.awaitMatch(
+                RECOVERY_TIMEOUT,
+                () -> Stream.concat(checkouts.stream(), directTerminals.stream())
+                                        .allMatch(PointOfSale::isIdle)
+                                && merchants.stream().allMatch(Merchant::isIdle)
+                        ? null
+                        : "liveness: a reversal has no final answer");
+    }
+
+    private PublicKey getReversalKey() {
+        return testbed.acquirerSecrets.reversalKey().getPublicKey();
     }
 }

@@ -11,6 +11,7 @@ import org.signonce.simulator.ByteMutator;
 
 /** An anonymous client that resends corrupted copies of real requests. No node may halt, and no promise may break. */
 final class RequestFuzzer {
+    static final String HOST = "fuzzer";
     private static final double COPY_PROBABILITY = 0.03;
 
     private final Testbed testbed;
@@ -19,7 +20,7 @@ final class RequestFuzzer {
 
     RequestFuzzer(Testbed testbed) {
         this.testbed = testbed;
-        this.machine = testbed.simulation.addClientMachine("fuzzer");
+        this.machine = testbed.simulation.addClientMachine(HOST);
         this.environment = machine.boot();
     }
 

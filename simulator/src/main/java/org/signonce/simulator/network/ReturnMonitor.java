@@ -10,27 +10,32 @@ import org.signonce.protocol.Spend;
 /** Checks that the ledger has the reversal and the certificate of an honest shopper's failed tap in time. */
 final class ReturnMonitor {
     private static final Duration TWO_BATCHES = Duration.ofMillis(2 * Scenario.BATCH_INTERVAL_MILLIS);
-    /** A call that a fault swallowed is repeated only after its timeout, which exceeds these short batches. */
-    private static final Duration RECOVERY_DEADLINE = Duration.ofSeconds(15);
 
     private final Testbed testbed;
     private final VoteMonitor votes;
     private final LedgerMonitor ledger;
+    private final List<Shopper> shoppers;
     private final List<Payment> waitingPayments = new ArrayList<>();
     private boolean isRecovered;
     private int openDeadlineCount;
 
-    ReturnMonitor(Testbed testbed, VoteMonitor votes, LedgerMonitor ledger) {
+    ReturnMonitor(Testbed testbed, VoteMonitor votes, LedgerMonitor ledger, List<Shopper> shoppers) {
+        this.shoppers = shoppers;
         this.testbed = testbed;
         this.votes = votes;
         this.ledger = ledger;
     }
 
     void addFailedTap(Payment payment) {
-        if (testbed.scenario.faults().isEmpty()) {
+        if (shoppers.stream()
+                .noneMatch(shopper -> shopper.getKey().equals(payment.spend().owner()))) {
+            return;
+        }
+        if (testbed.scenario.faults().isEmpty()
+                && testbed.scenario.operators().behavior() != Scenario.Behaviour.ERRATIC) {
             scheduleCheck(payment, TWO_BATCHES);
         } else if (isRecovered) {
-            scheduleCheck(payment, RECOVERY_DEADLINE);
+            scheduleCheck(payment, FaultHistory.RECOVERY_TIME);
         } else {
             waitingPayments.add(payment);
         }
@@ -44,7 +49,7 @@ final class ReturnMonitor {
     }
 
     void awaitDeadlines() {
-        testbed.simulation.runUntil(() -> openDeadlineCount == 0, RECOVERY_DEADLINE.multipliedBy(4));
+        testbed.simulation.runUntil(() -> openDeadlineCount == 0, FaultHistory.RECOVERY_TIME.multipliedBy(4));
     }
 
     private void scheduleCheck(Payment payment, Duration deadline) {
@@ -60,16 +65,24 @@ final class ReturnMonitor {
         if (ledger.isReturned(spend)) {
             return "returned";
         }
-        // A wallet that found no reversal, or lost its disk, has signed the coins again.
-        if (votes.countHonestOperatorsWithoutConflict(spend)
-                < testbed.scenario.operators().threshold()) {
-            return ledger.hasPaidConflictingSpend(spend) ? "spent_again" : "raced_by_own_wallet";
+        // A wallet that found no reversal, or does not know all its spends, has signed the coins again.
+        if (!ledger.listPaidConflicts(spend).isEmpty()) {
+            return "spent_again";
         }
         NetworkParameters parameters = testbed.directory.parameters();
         long ledgerTimeMillis = parameters.getBatchTimeMillis(ledger.getSealedHeight() + 1);
+        if (payment.getEarliestFallbackTimeMillis() < ledgerTimeMillis + parameters.getSettlementMarginMillis()) {
+            return "left_to_reclaim";
+        }
         testbed.require(
-                payment.getEarliestFallbackTimeMillis() < ledgerTimeMillis + parameters.getSettlementMarginMillis(),
+                votes.countHonestOperatorsWithoutConflict(spend)
+                        < testbed.scenario.operators().threshold(),
                 () -> "P4: the money of the failed spend %s is not back after %s".formatted(spend.id(), deadline));
-        return "left_to_reclaim";
+        testbed.require(
+                shoppers.stream()
+                        .noneMatch(shopper -> shopper.getKey().equals(spend.owner()) && shopper.mustRecoverEveryCoin()),
+                () -> Rule.NO_STRANDED_COINS.describeViolation(
+                        "the failed spend %s and another spend of its wallet have split the votes", spend.id()));
+        return "without_honest_quorum";
     }
 }

@@ -1,5 +1,8 @@
 package org.signonce.simulator.network;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,66 +17,97 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallFailedException;
 
-/** An honest wallet that funds, renews and reclaims by itself. After a lost disk it is restored from its key. */
+/** An honest owner whose wallets fund, renew and reclaim by themselves. */
 final class Shopper {
     static final long INITIAL_FUNDS = 20_000;
     private static final long MAX_PRICE = 300;
+
+    /** How the owner keeps its wallet. Only a wallet that is intact knows every range that its key has signed. */
+    enum Usage {
+        INTACT,
+        /** The disk may be lost or rolled back, after which the wallet is restored from its key. */
+        RESTORED,
+        TWO_DEVICES
+    }
 
     private record Instance(Environment environment, WalletAgent wallet) {}
 
     private final Testbed testbed;
     private final SigningKey key;
-    private @Nullable Instance instance;
+    private final Usage usage;
+    private final Map<String, Instance> instancesByHost = new TreeMap<>();
 
-    Shopper(Testbed testbed, int index) {
+    Shopper(Testbed testbed, int index, Usage usage) {
         this.testbed = testbed;
+        this.usage = usage;
         this.key = SigningKey.generate(testbed.random);
-        String name = "wallet-" + index;
-        WalletConfig config = WalletConfig.DEFAULT.withTopUpThreshold(INITIAL_FUNDS);
-        new Host(
-                testbed,
-                testbed.simulation.addClientMachine(name),
-                name,
-                Host.Initializer.NONE,
-                index == 0 ? Host.Initializer.NONE : null,
-                environment -> instance =
-                        new Instance(environment, WalletAgent.open(environment, testbed.directory, key, config)));
+        addDevice("wallet-" + index);
+        if (usage == Usage.TWO_DEVICES) {
+            addDevice("wallet-" + index + "b");
+        }
     }
 
     PublicKey getKey() {
         return key.getPublicKey();
     }
 
-    @Nullable
-    Balance getBalance() {
-        return instance == null ? null : instance.wallet().getBalance();
+    /** Returns whether the committee and the owner's usage leave no excuse for a stranded coin. */
+    boolean mustRecoverEveryCoin() {
+        Scenario.Operators operators = testbed.scenario.operators();
+        return usage == Usage.INTACT
+                && operators.getQuorumOverlap() >= Scenario.SAFE_QUORUM_OVERLAP
+                && operators.hasHonestQuorum(0);
     }
 
-    void payAt(Checkout checkout) {
-        checkout.beginTap(
+    /** Returns the balance that each device shows. */
+    List<Balance> listBalances() {
+        return instancesByHost.values().stream()
+                .map(instance -> instance.wallet().getBalance())
+                .toList();
+    }
+
+    void payAt(PointOfSale terminal) {
+        terminal.beginTap(
                 testbed.random.nextLong(1, MAX_PRICE),
-                (invoice, terminal) -> runWalletTask(wallet -> wallet.pay(invoice), terminal));
+                (invoice, reader) -> runWalletTask(drawInstance(), wallet -> wallet.pay(invoice), reader));
     }
 
     void sendTo(Shopper recipient) {
         long amount = testbed.random.nextLong(1, MAX_PRICE);
-        runWalletTask(wallet -> wallet.send(recipient.getKey(), amount), _ -> testbed.counters.increment("transfers"));
+        runWalletTask(
+                drawInstance(),
+                wallet -> wallet.send(recipient.getKey(), amount),
+                _ -> testbed.counters.increment("transfers"));
     }
 
     /** Reads the ledger, as a shopper who opens the wallet application does. */
-    void refreshWallet() {
-        runWalletTask(WalletAgent::refresh, _ -> {});
+    void refreshWallets() {
+        instancesByHost.values().forEach(instance -> runWalletTask(instance, WalletAgent::refresh, _ -> {}));
     }
 
-    private <T> void runWalletTask(Function<WalletAgent, CompletableFuture<T>> task, Consumer<T> onSuccess) {
-        Instance current = instance;
-        if (current == null) {
-            return;
-        }
-        current.environment().execute(() -> {
-            var _ = task.apply(current.wallet())
+    private void addDevice(String name) {
+        WalletConfig config = WalletConfig.DEFAULT.withTopUpThreshold(INITIAL_FUNDS);
+        new Host(
+                testbed,
+                testbed.simulation.addClientMachine(name),
+                name,
+                Host.Initializer.NONE,
+                usage == Usage.RESTORED ? Host.Initializer.NONE : null,
+                environment -> instancesByHost.put(
+                        name,
+                        new Instance(environment, WalletAgent.open(environment, testbed.directory, key, config))));
+    }
+
+    private Instance drawInstance() {
+        return testbed.drawElement(List.copyOf(instancesByHost.values()));
+    }
+
+    private <T> void runWalletTask(
+            Instance instance, Function<WalletAgent, CompletableFuture<T>> task, Consumer<T> onSuccess) {
+        instance.environment().execute(() -> {
+            var _ = task.apply(instance.wallet())
                     .whenComplete((result, failure) ->
-                            current.environment().execute(() -> finishTask(result, failure, onSuccess)));
+                            instance.environment().execute(() -> finishTask(result, failure, onSuccess)));
         });
     }
 

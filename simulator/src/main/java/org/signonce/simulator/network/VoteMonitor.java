@@ -2,12 +2,15 @@ package org.signonce.simulator.network;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
@@ -25,6 +28,8 @@ import org.signonce.runtime.simulated.Message;
 final class VoteMonitor {
     private static final Duration EVIDENCE_DEADLINE = Duration.ofSeconds(5);
 
+    private record Request(Spend spend, long timeNanos) {}
+
     private record LockKey(PublicKey operator, Hash lockId) {}
 
     private record SignedRange(Input input, Hash spendId, boolean wasSentToGateway, long timeNanos) {
@@ -36,11 +41,11 @@ final class VoteMonitor {
     private final Testbed testbed;
     private final Map<LockKey, List<SignedRange>> signedRanges = new HashMap<>();
     private final Map<Hash, Set<PublicKey>> votersBySpend = new HashMap<>();
-    private final Map<Hash, Spend> requestedSpends = new HashMap<>();
+    private final Map<Hash, Request> firstRequests = new LinkedHashMap<>();
+    private final Map<PublicKey, Long> convictionTimesNanos = new LinkedHashMap<>();
+    private final List<Consumer<Spend>> honestVoteListeners = new ArrayList<>();
     /** By spend, the operators that refused it and named a spend that really conflicts with it. */
     private final Map<Hash, Set<PublicKey>> refusersBySpend = new HashMap<>();
-
-    private boolean hasEvidence;
 
     VoteMonitor(Testbed testbed) {
         this.testbed = testbed;
@@ -50,7 +55,32 @@ final class VoteMonitor {
     }
 
     int countVoters(Spend spend) {
-        return votersBySpend.getOrDefault(spend.id(), Set.of()).size();
+        return getVoters(spend).size();
+    }
+
+    Set<PublicKey> getVoters(Spend spend) {
+        return votersBySpend.getOrDefault(spend.id(), Set.of());
+    }
+
+    /** Returns every spend for which a vote was requested. */
+    List<Spend> listRequestedSpends() {
+        return firstRequests.values().stream().map(Request::spend).toList();
+    }
+
+    /** Returns when a vote for {@code spend} was first requested, or the present time if none was. */
+    long getFirstRequestNanos(Spend spend) {
+        Request request = firstRequests.get(spend.id());
+        return request == null ? testbed.simulation.getNowNanos() : request.timeNanos();
+    }
+
+    /** Returns, by operator, when the first evidence against it was published. */
+    Map<PublicKey, Long> getConvictionTimesNanos() {
+        return Collections.unmodifiableMap(convictionTimesNanos);
+    }
+
+    /** Calls {@code listener} for every vote of an honest operator. */
+    void addHonestVoteListener(Consumer<Spend> listener) {
+        honestVoteListeners.add(listener);
     }
 
     /** Returns how many honest members of the spend's committee hold no conflicting spend, with or without a vote. */
@@ -67,26 +97,26 @@ final class VoteMonitor {
     }
 
     boolean hasEvidence() {
-        return hasEvidence;
+        return !convictionTimesNanos.isEmpty();
     }
 
     private void checkEvidence(Evidence evidence) {
         testbed.require(
                 evidence.verify() && testbed.isDishonest(evidence.operator()),
                 () -> "P2: published evidence is invalid or names an honest operator");
-        hasEvidence = true;
+        convictionTimesNanos.putIfAbsent(evidence.operator(), testbed.simulation.getNowNanos());
         testbed.counters.increment("evidence");
     }
 
     private void observeMessage(Message message) {
-        if (!message.hasMethod(GuarantorMethods.VOTE)) {
+        if (!message.hasMethod(GuarantorMethods.VOTE) && !message.hasMethod(GuarantorMethods.MARK_REVERSED)) {
             return;
         }
         if (message.isRequest()) {
-            if (message.source().organization().equals(Testbed.ACQUIRER)) {
-                message.decodeRequest(GuarantorMethods.VOTE)
-                        .payments()
-                        .forEach(payment -> requestedSpends.put(payment.id(), payment.spend()));
+            if (!message.source().host().equals(RequestFuzzer.HOST)) {
+                decodePayments(message)
+                        .forEach(payment -> firstRequests.putIfAbsent(
+                                payment.id(), new Request(payment.spend(), testbed.simulation.getNowNanos())));
             }
             return;
         }
@@ -95,8 +125,7 @@ final class VoteMonitor {
                 .orElseThrow()
                 .key();
         decodeResponse(message, operator).ifPresent(response -> {
-            List<Payment> payments =
-                    message.decodeRequest(GuarantorMethods.VOTE).payments();
+            List<Payment> payments = decodePayments(message);
             Set<Integer> refusedIndexes = new HashSet<>(
                     response.refusals().stream().map(VoteRefusal::index).toList());
             if (!testbed.isDishonest(operator)) {
@@ -113,9 +142,18 @@ final class VoteMonitor {
         });
     }
 
+    private static List<Payment> decodePayments(Message message) {
+        return message.hasMethod(GuarantorMethods.VOTE)
+                ? message.decodeRequest(GuarantorMethods.VOTE).payments()
+                : message.decodeRequest(GuarantorMethods.MARK_REVERSED)
+                        .voteRequest()
+                        .payments();
+    }
+
     private Optional<VoteResponse> decodeResponse(Message message, PublicKey operator) {
         try {
-            return message.findResponse(GuarantorMethods.VOTE);
+            return message.findResponse(GuarantorMethods.VOTE)
+                    .or(() -> message.findResponse(GuarantorMethods.MARK_REVERSED));
         } catch (DecodeException exception) {
             testbed.require(testbed.isDishonest(operator), () -> "an honest operator sent " + exception);
             return Optional.empty();
@@ -124,8 +162,8 @@ final class VoteMonitor {
 
     /** A refusal that names no spend, as one for a coalesced record does, proves no conflict. */
     private void recordRefusal(PublicKey operator, Spend spend, VoteRefusal refusal) {
-        Spend named = requestedSpends.get(refusal.conflictingSpendId());
-        if (named != null && named.conflictsWith(spend)) {
+        Request named = firstRequests.get(refusal.conflictingSpendId());
+        if (named != null && named.spend().conflictsWith(spend)) {
             refusersBySpend.computeIfAbsent(spend.id(), _ -> new HashSet<>()).add(operator);
         }
     }
@@ -133,6 +171,9 @@ final class VoteMonitor {
     private void recordVote(PublicKey operator, Spend spend, boolean isForGateway) {
         testbed.counters.increment("votes");
         votersBySpend.computeIfAbsent(spend.id(), _ -> new HashSet<>()).add(operator);
+        if (!testbed.isDishonest(operator)) {
+            honestVoteListeners.forEach(listener -> listener.accept(spend));
+        }
         for (Input input : spend.inputs()) {
             List<SignedRange> ranges =
                     signedRanges.computeIfAbsent(new LockKey(operator, input.lockId()), _ -> new ArrayList<>());
@@ -167,7 +208,8 @@ final class VoteMonitor {
             testbed.simulation.schedule(
                     EVIDENCE_DEADLINE,
                     () -> testbed.require(
-                            hasEvidence, () -> "P2: no evidence 5 s after %s and %s".formatted(first, second)));
+                            convictionTimesNanos.containsKey(operator),
+                            () -> "P2: no evidence 5 s after %s and %s".formatted(first, second)));
         }
     }
 }

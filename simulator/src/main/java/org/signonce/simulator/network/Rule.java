@@ -1,0 +1,32 @@
+package org.signonce.simulator.network;
+
+/** The rules that the monitors check besides the promises P1 to P4. A violation's message starts with the rule's name. */
+enum Rule {
+    /** P5: below 2k - n colluders, an accepted payment is paid in full. */
+    PAID_IN_FULL,
+    /** The ledger registers no committee and creates no lock below the floor on 2k - n or the minimum bond. */
+    COMMITTEE_POLICY,
+    /** Where 2k - n is below 3, coins get no honest vote and no acceptance from 5 s after their certificate's receipt. */
+    SETTLED_COINS,
+    /** A payment cannot be moved inside its reversal window. */
+    RESERVE,
+    /** A refund, and a reversal inside the window, never become a debt. */
+    FUNDED_REFUND,
+    /** A reversal cancels only the tap that it names. */
+    NAMED_REVERSAL,
+    /** Below 2k - n colluders, no gateway accepts a payment after the final answer to its reversal. */
+    FINAL_REVERSAL,
+    /** Live locks pay every coin of a certificate that no earlier certificate consumed. */
+    PARTIAL_PAYMENT,
+    /** Bonds pay the claims of accepted payments before all others. */
+    CLAIM_RANK,
+    /** A gateway does not count the votes of an operator whose conviction it or its group has stored. */
+    STORED_CONVICTIONS,
+    /** Coins that no two undecided spends contest return to their owner without a reclaim. */
+    NO_STRANDED_COINS;
+
+    @SuppressWarnings("AnnotateFormatMethod") // The module does not depend on Error Prone's annotations.
+    String describeViolation(String format, Object... arguments) {
+        return name() + ": " + format.formatted(arguments);
+    }
+}
