@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,28 @@ class WatchtowerNodeTest {
         }
         assertThat(listConvicted()).containsExactlyElementsOf(listOperators(0, 1));
         assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 2L);
+    }
+
+    @Test
+    void aLargeAnonymousReportDelaysNoEvidence() {
+        Environment flooder = simulation.addClientMachine("flooder").boot();
+        List<Certificate> forged = IntStream.range(0, CertificateBundle.MAX_CERTIFICATES)
+                .mapToObj(index -> forge(network.createPayment(owner, lock, 1_000 + index, 1), 0))
+                .map(certificate -> new Certificate(
+                        certificate.signedSpend(),
+                        Collections.nCopies(16, certificate.votes().getFirst())))
+                .toList();
+        for (int index = 0; index < WATCHTOWERS.size(); index++) {
+            getMachine(index).setOffloadLatency(DelayRange.ofMicros(10_000, 10_001));
+        }
+        reportFrom(flooder, forged.toArray(Certificate[]::new));
+
+        reportFrom(stranger, certify(0, 100, 0, 1, 2));
+        reportFrom(stranger, certify(0, 100, 2, 3, 4));
+
+        assertThat(listConvicted()).containsExactlyElementsOf(listOperators(2, 3));
+        assertThat(getErrorCode(call(flooder, new CertificateBundle(List.of()).encode())))
+                .isEqualTo(ErrorCode.OVERLOADED);
     }
 
     @Test

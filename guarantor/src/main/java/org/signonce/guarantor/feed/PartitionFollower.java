@@ -6,7 +6,6 @@ import java.util.List;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
-import org.signonce.guarantor.store.LockTable;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.api.ledger.SettledRange;
@@ -183,30 +182,25 @@ final class PartitionFollower {
         return new SettledRange(range.spendId(), range.lock(), fallbackTimeMillis, range.start(), range.end());
     }
 
-    /** Writes only the ranges that the table lacks. The others may still be in flight, so {@code onReplicated} waits for both. */
+    /** Skips the spends that this primary has just written for a vote. {@code onReplicated} waits for those too. */
     private void addRanges(List<SettledRange> ranges, Runnable onReplicated) {
         if (primary.isSealed()) {
             return;
         }
-        List<SpendRecord> spends = new ArrayList<>(ranges.size());
+        List<SpendRecord> spends = new ArrayList<>();
         for (SettledRange range : ranges) {
-            spends.add(new SpendRecord(
-                    range.spendId(),
-                    List.of(new SpendRecord.Range(
-                            getLockKey(range), range.fallbackTimeMillis(), range.start(), range.end()))));
-        }
-        LockTable table = context.table();
-        table.prefetchLocks(spends);
-        long timeSeconds = LockStore.getTimeSeconds(environment);
-        List<SpendRecord> addedSpends = new ArrayList<>();
-        for (SpendRecord spend : spends) {
-            if (!table.containsRecord(spend.ranges().getFirst(), spend.spendId())) {
-                table.addSpend(spend, timeSeconds);
-                addedSpends.add(spend);
+            if (!primary.hasRecentlyWritten(range.spendId())) {
+                spends.add(new SpendRecord(
+                        range.spendId(),
+                        List.of(new SpendRecord.Range(
+                                getLockKey(range), range.fallbackTimeMillis(), range.start(), range.end()))));
             }
         }
-        context.recordCounter().add(addedSpends.size());
-        primary.writeWithoutVote(addedSpends, onReplicated);
+        long timeSeconds = LockStore.getTimeSeconds(environment);
+        context.table().prefetchLocks(spends);
+        spends.forEach(spend -> context.table().addSpend(spend, timeSeconds));
+        context.recordCounter().add(spends.size());
+        primary.writeWithoutVote(spends, onReplicated);
     }
 
     private static LockKey getLockKey(SettledRange range) {

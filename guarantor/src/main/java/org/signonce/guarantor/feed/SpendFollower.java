@@ -47,7 +47,7 @@ public final class SpendFollower {
                 .getMetrics()
                 .getCounter(
                         "signonce_guarantor_followed_records_total",
-                        "Records that were learned from the ledger and not by a vote.");
+                        "Records written for settled spends without a recent vote.");
         this.context = new Context(environment, directory, operator, table, new ProgressTable(), recordCounter);
         this.replicas = replicas;
         directory.committees().stream()

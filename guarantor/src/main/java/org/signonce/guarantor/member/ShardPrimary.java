@@ -18,6 +18,7 @@ import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Histogram;
@@ -65,6 +66,7 @@ public final class ShardPrimary {
     private final Deque<Write> queuedWrites = new ArrayDeque<>();
     private final List<Commit> commits = new ArrayList<>();
     private final Deque<Barrier> barriers = new ArrayDeque<>();
+    private final RecentSpendIds writtenSpendIds = new RecentSpendIds();
 
     /** Their records are in the table, so they are sent again once all members answer. Votes stop meanwhile. */
     private final List<Write> failedWrites = new ArrayList<>();
@@ -115,10 +117,19 @@ public final class ShardPrimary {
 
     /** Makes {@code spends}, which are already in the lock table, durable on all members. */
     public void write(List<SpendRecord> spends, Consumer<WriteResult> callback) {
+        spends.forEach(spend -> writtenSpendIds.add(spend.spendId()));
         enqueueWrite(new Write(nextSequence++, spends, result -> {
             voteCount += result == WriteResult.DURABLE ? spends.size() : 0;
             callback.accept(result);
         }));
+    }
+
+    /**
+     * Returns true only if {@link #write} has taken all ranges of this spend. The lock table cannot tell, because it may
+     * hold records of an earlier configuration that the other members never received.
+     */
+    public boolean hasRecentlyWritten(Hash spendId) {
+        return writtenSpendIds.contains(spendId);
     }
 
     /**
@@ -256,7 +267,7 @@ public final class ShardPrimary {
             probeScheduled = true;
             environment.schedule(PROBE_DELAY, () -> {
                 probeScheduled = false;
-                if (isAnyMemberFailing()) {
+                if (isAnyMemberFailing() || !failedWrites.isEmpty()) {
                     writeEmpty();
                 }
             });

@@ -85,14 +85,6 @@ final class LockSegment {
         return state;
     }
 
-    /** See {@link LockTable#containsRecord}. */
-    boolean containsRecord(SpendRecord.Range range, Hash spendId) {
-        int slot = slots.findSlot(range.lock());
-        return slot != SlotArray.ABSENT
-                && range.end() <= slots.getNextOffset(slot)
-                && loadState(slot).containsRecord(range.start(), range.end(), spendId);
-    }
-
     /** Adds a record by union, to a lock that is created if absent. */
     void addRecord(SpendRecord.Range range, Hash spendId, long timeSeconds) {
         ByteWriter writer = context.writer.reset();

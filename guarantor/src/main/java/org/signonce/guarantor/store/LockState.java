@@ -55,12 +55,6 @@ public final class LockState {
         return overlapsRecord(index, end) ? !isSameRecord(index, start, end, spendId) : intervals.overlaps(start, end);
     }
 
-    /** Returns whether {@code [start, end)} is the record of {@code spendId}, or lies within an interval. */
-    boolean containsRecord(long start, long end, Hash spendId) {
-        int index = findFirstEndingAfter(start);
-        return overlapsRecord(index, end) ? isSameRecord(index, start, end, spendId) : intervals.contains(start, end);
-    }
-
     /** Returns the ID of a recorded spend that overlaps {@code [start, end)}, or null if none is known. */
     public @Nullable Hash findOverlappingSpend(long start, long end) {
         int index = findFirstEndingAfter(start);

@@ -68,12 +68,6 @@ public final class LockTable {
         return state != null && state.conflictsWith(range.start(), range.end(), spendId) ? state : null;
     }
 
-    /** Returns whether adding {@code range} of spend {@code spendId} would refuse no further spend. */
-    public boolean containsRecord(SpendRecord.Range range, Hash spendId) {
-        LockSegment segment = segmentsById.get(range.lock().partitionKey() >>> SEGMENT_KEY_BITS);
-        return segment != null && segment.containsRecord(range, spendId);
-    }
-
     /** Returns the fallback time of a lock, or {@code defaultMillis} if it has no record. */
     public long getFallbackTimeMillis(LockKey key, long defaultMillis) {
         LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);

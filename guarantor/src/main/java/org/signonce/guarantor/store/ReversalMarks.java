@@ -1,6 +1,7 @@
 package org.signonce.guarantor.store;
 
 import java.util.List;
+import org.signonce.protocol.crypto.Hash;
 
 /**
  * Stores the mark of a reversed spend as a lock whose ID is the spend's and which has one record. Replication, copies,
@@ -9,14 +10,13 @@ import java.util.List;
 public final class ReversalMarks {
     private ReversalMarks() {}
 
-    /** Returns the record that marks {@code spend}. It expires with the first of the spend's locks. */
+    /** Returns the record that marks {@code spend}. It names no spend, and expires with the spend's first lock. */
     public static SpendRecord createMark(SpendRecord spend) {
         long fallbackTimeMillis = spend.ranges().stream()
                 .mapToLong(SpendRecord.Range::fallbackTimeMillis)
                 .min()
                 .orElseThrow();
-        return new SpendRecord(
-                spend.spendId(), List.of(new SpendRecord.Range(getKey(spend), fallbackTimeMillis, 0, 1)));
+        return new SpendRecord(Hash.ZERO, List.of(new SpendRecord.Range(getKey(spend), fallbackTimeMillis, 0, 1)));
     }
 
     public static boolean isMarked(LockTable table, SpendRecord spend) {

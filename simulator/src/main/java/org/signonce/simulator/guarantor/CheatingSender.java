@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.protocol.Input;
@@ -30,6 +31,8 @@ final class CheatingSender {
     private final List<List<PaymentFactory.OwnedLock>> locksByOwner = new ArrayList<>();
     private final Map<Hash, PaymentFactory.OwnedLock> locksById = new HashMap<>();
     private final List<Payment> sentPayments = new ArrayList<>();
+    private final List<Payment> markedPayments = new ArrayList<>();
+    private final List<Payment> settledPayments = new ArrayList<>();
     private long nextOffset;
 
     CheatingSender(SimulatedOperator operator) {
@@ -70,6 +73,29 @@ final class CheatingSender {
                             TIMEOUT,
                             _ -> {});
         }
+    }
+
+    /** Reverses a sent payment, or settles it or a spend that conflicts with it, as other operators' votes could. */
+    void settleOrReversePayment() {
+        Payment payment = sentPayments.isEmpty() || random.nextInt(4) == 0 ? createNewPayment() : pickSentPayment();
+        if (random.nextBoolean()) {
+            Payment settled = random.nextInt(4) == 0 ? createConflictingPayment(payment) : payment;
+            settledPayments.add(settled);
+            operator.settlePayment(settled);
+            return;
+        }
+        List<Payment> batch = List.of(payment);
+        client.markReversed(operator.getOperatorKey(), batch, payments.proveReversals(batch), TIMEOUT, outcomes -> {
+            if (outcomes.getFirst().isMark()) {
+                markedPayments.add(payment);
+            }
+        });
+    }
+
+    /** Returns the payments that are marked as reversed, and a spend that conflicts with each settled one. */
+    List<Payment> createForbiddenPayments() {
+        return Stream.concat(markedPayments.stream(), settledPayments.stream().map(this::createConflictingPayment))
+                .toList();
     }
 
     /** Returns a spend that overlaps one input of {@code payment}, and no spend of another range. */

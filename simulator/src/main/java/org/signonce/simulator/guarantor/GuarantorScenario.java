@@ -17,10 +17,11 @@ import org.signonce.simulator.Counters;
 /**
  * One seeded run of one operator with its production controller, under faults, competing drivers and a cheating sender.
  * Safety is checked at every vote. When the faults stop, every shard must sign again and refuse a conflicting spend for
- * each vote of the run.
+ * each vote and each settled spend of the run, and every spend that it has marked as reversed.
  */
 public final class GuarantorScenario {
     private static final Duration FAULT_PERIOD = Duration.ofSeconds(8);
+    private static final Duration FEED_DEADLINE = Duration.ofSeconds(3);
     private static final int MAX_RECOVERY_ATTEMPTS = 30;
     private static final ControllerConfig CONTROLLER_CONFIG =
             new ControllerConfig(3, 100, 400, 20_000, 2_000, 5_000, 2, false, List.of());
@@ -49,6 +50,7 @@ public final class GuarantorScenario {
         CheatingSender sender = new CheatingSender(operator);
         setUnreliability(random.nextInt(3) * 0.01);
         repeatDuringFaults(50, sender::sendRandomPayment);
+        repeatDuringFaults(400, sender::settleOrReversePayment);
         repeatDuringFaults(random.nextLong(400, 2_500), faults::injectFault);
         repeatDuringFaults(random.nextLong(60, 2_000), new RandomDriver(operator, counters)::startReconfiguration);
         simulation.runFor(FAULT_PERIOD);
@@ -77,6 +79,14 @@ public final class GuarantorScenario {
             throw simulation.createFailure(
                     "liveness: %d of %d honest payments got a vote".formatted(voteCount, honestPayments.size()), null);
         }
+        simulation.runFor(FEED_DEADLINE);
+        List<Payment> forbiddenPayments = sender.createForbiddenPayments();
+        int forbiddenVoteCount = sender.requestUntilAnswered(forbiddenPayments, MAX_RECOVERY_ATTEMPTS);
+        if (forbiddenVoteCount > 0) {
+            throw simulation.createFailure(
+                    "%d reversed spends or respends of settled coins got a vote".formatted(forbiddenVoteCount), null);
+        }
+        counters.add("forbidden_spends_refused", forbiddenPayments.size());
     }
 
     private void setUnreliability(double probability) {

@@ -16,6 +16,7 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.TimeReply;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerkleTree;
@@ -60,6 +61,11 @@ public final class PaymentFactory {
 
     public TimeReply signTime(Hash nonce, long height) {
         return TimeReply.sign(parameters.networkId(), nonce, height, ledgerKey);
+    }
+
+    public List<ReversalProof> proveReversals(List<Payment> payments) {
+        return ReversalProof.signAll(
+                parameters.networkId(), payments.stream().map(Payment::id).toList(), ledgerKey);
     }
 
     /** Creates a lock of a new owner that outlives any simulation. */

@@ -13,10 +13,10 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
+import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.Simulation;
 
 /** Watches every vote as it leaves a node, delivered or not, and fails the simulation on a double signature. */
@@ -30,10 +30,17 @@ public final class SignOnceMonitor {
 
     public SignOnceMonitor(Simulation simulation) {
         this.simulation = simulation;
-        simulation
-                .getNetwork()
-                .addObserver(message -> message.findResponse(GuarantorMethods.VOTE)
-                        .ifPresent(response -> observeResponse(message, response)));
+        simulation.getNetwork().addObserver(message -> {
+            message.findResponse(GuarantorMethods.VOTE)
+                    .ifPresent(response ->
+                            observeResponse(message.source(), message.decodeRequest(GuarantorMethods.VOTE), response));
+            message.findResponse(GuarantorMethods.MARK_REVERSED)
+                    .ifPresent(response -> observeResponse(
+                            message.source(),
+                            message.decodeRequest(GuarantorMethods.MARK_REVERSED)
+                                    .voteRequest(),
+                            response));
+        });
     }
 
     /** Returns each payment that got a vote, once. */
@@ -45,7 +52,7 @@ public final class SignOnceMonitor {
         return conflictRefusalCount;
     }
 
-    private void observeResponse(Message message, VoteResponse response) {
+    private void observeResponse(Endpoint source, VoteRequest request, VoteResponse response) {
         conflictRefusalCount += response.refusals().stream()
                 .filter(refusal -> refusal.code() == RefusalCode.CONFLICT)
                 .count();
@@ -54,11 +61,11 @@ public final class SignOnceMonitor {
         }
         Set<Integer> refusedIndexes =
                 response.refusals().stream().map(VoteRefusal::index).collect(Collectors.toSet());
-        List<Payment> payments = message.decodeRequest(GuarantorMethods.VOTE).payments();
+        List<Payment> payments = request.payments();
         for (int index = 0; index < payments.size(); index++) {
             Payment payment = payments.get(index);
             if (!refusedIndexes.contains(index) && votedPayments.putIfAbsent(payment.id(), payment) == null) {
-                recordVote(message.source(), payment.spend());
+                recordVote(source, payment.spend());
             }
         }
     }

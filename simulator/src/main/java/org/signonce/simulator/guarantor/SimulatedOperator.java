@@ -18,9 +18,18 @@ import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.guarantor.reconfiguration.Reconfigurer;
+import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockReference;
+import org.signonce.protocol.api.ledger.SettledRange;
+import org.signonce.protocol.api.ledger.SpendFeedCursor;
+import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.SpendFeedPage;
+import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.api.ledger.SpendFeedQuery;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
@@ -34,7 +43,7 @@ import org.signonce.runtime.simulated.Simulation;
 import org.signonce.simulator.SimulatedShardMap;
 
 /**
- * The production nodes of one operator on simulated machines, with a shard map register, a source of ledger time and a
+ * The production nodes of one operator on simulated machines, with a shard map register, a minimal ledger and a
  * {@link SignOnceMonitor}.
  */
 public final class SimulatedOperator {
@@ -57,6 +66,7 @@ public final class SimulatedOperator {
 
     private static final String ORGANIZATION = "operator";
     private static final int PORT = 7000;
+    private static final int FEED_PAGE_RANGES = 8;
 
     private record NodeProcess(Environment environment, GuarantorNode node, ShardMapStore store) {}
 
@@ -70,6 +80,7 @@ public final class SimulatedOperator {
     private final @Nullable ControllerConfig controllerConfig;
     private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
     private final Map<String, NodeProcess> processes = new HashMap<>();
+    private final List<SettledRange> settledRanges = new ArrayList<>();
 
     /**
      * Starts the nodes {@code n0}, {@code n1} and so on, whose shards have no members yet.
@@ -103,7 +114,7 @@ public final class SimulatedOperator {
                 List.of(),
                 List.of(new NetworkDirectory.Operator(ORGANIZATION, operatorKey.getPublicKey(), endpoints)),
                 List.of(new Committee(0, List.of(operatorKey.getPublicKey()), 1)),
-                List.of(new NetworkDirectory.LedgerPartition(startLedgerClock(), null)),
+                List.of(new NetworkDirectory.LedgerPartition(startLedger(), null)),
                 List.of(),
                 List.of());
         for (String nodeId : machines.keySet()) {
@@ -190,12 +201,39 @@ public final class SimulatedOperator {
         return simulation.getNowNanos() / 1_000_000 / PaymentFactory.BATCH_INTERVAL_MILLIS;
     }
 
-    private Endpoint startLedgerClock() {
+    /** Adds {@code payment} to the ledger's spend feed, whether or not it has a vote. */
+    public void settlePayment(Payment payment) {
+        for (SpendRecord.Range range : SpendRecord.of(payment).ranges()) {
+            LockReference lock = new LockReference(
+                    range.lock().partitionKey(),
+                    range.lock().idHigh(),
+                    range.lock().idLow());
+            settledRanges.add(
+                    new SettledRange(payment.id(), lock, range.fallbackTimeMillis(), range.start(), range.end()));
+        }
+    }
+
+    private SpendFeedPage readSpendFeed(SpendFeedQuery query) {
+        int start = Math.toIntExact(query.cursor().next().index());
+        int end = Math.min(settledRanges.size(), start + FEED_PAGE_RANGES);
+        return new SpendFeedPage(
+                List.of(0),
+                0,
+                settledRanges.subList(start, end).stream()
+                        .filter(range -> query.keys().contains(range.lock().partitionKey()))
+                        .toList(),
+                SpendFeedCursor.of(new SpendFeedPosition(0, end)),
+                end < settledRanges.size());
+    }
+
+    private Endpoint startLedger() {
         SimulatedMachine machine = simulation.addMachine(new Endpoint("ledger", "ledger", PORT));
         Network network = machine.boot().getNetwork();
         network.register(
                 LedgerMethods.GET_TIME,
                 (_, nonce, responder) -> responder.respond(payments.signTime(nonce, getLedgerHeight())));
+        network.register(
+                SpendFeedMethods.READ_SPEND_FEED, (_, query, responder) -> responder.respond(readSpendFeed(query)));
         // This false answer makes the nodes forget as much as they can, which must never lead to a second signature.
         network.register(
                 LedgerMethods.GET_SPENT_RANGES,

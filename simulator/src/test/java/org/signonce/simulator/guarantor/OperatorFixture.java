@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.signonce.client.guarantor.GuarantorClient;
@@ -15,6 +16,8 @@ import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
 import org.signonce.guarantor.reconfiguration.Reconfigurer;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Vote;
@@ -72,6 +75,27 @@ abstract class OperatorFixture {
         simulation.runFor(Duration.ofMillis(20));
     }
 
+    /** Leaves the lower half of the keys with primary {@code n0} and the upper half with primary {@code n3}. */
+    void splitShard() {
+        long middleKey = PartitionKey.HASH_COUNT / 2;
+        reconfigure(new ReconfigurationPlan(
+                List.of(getShard()),
+                List.of(
+                        new ReconfigurationPlan.Child(new KeyRange(0, middleKey), List.of("n0", "n1", "n3")),
+                        new ReconfigurationPlan.Child(
+                                new KeyRange(middleKey, PartitionKey.LIMIT), List.of("n3", "n2", "n1"))),
+                10_000));
+        assertThat(getMap().shards()).hasSize(2);
+    }
+
+    void mergeShards() {
+        reconfigure(new ReconfigurationPlan(
+                getMap().shards(),
+                List.of(new ReconfigurationPlan.Child(KeyRange.ALL, List.of("n2", "n0", "n1"))),
+                10_000));
+        assertThat(getMap().shards()).hasSize(1);
+    }
+
     void restartNodes(String... nodeIds) {
         for (String nodeId : nodeIds) {
             restartNode(nodeId, operator.getMachine(nodeId).getDisk());
@@ -107,9 +131,21 @@ abstract class OperatorFixture {
 
     /** Returns the outcomes in the order of {@code batch}. */
     List<VoteOutcome> requestVotes(List<Payment> batch) {
+        return awaitOutcomes(
+                batch.size(), callback -> client.requestVotes(operator.getOperatorKey(), batch, TIMEOUT, callback));
+    }
+
+    List<VoteOutcome> markReversed(List<Payment> batch) {
+        return awaitOutcomes(
+                batch.size(),
+                callback -> client.markReversed(
+                        operator.getOperatorKey(), batch, payments.proveReversals(batch), TIMEOUT, callback));
+    }
+
+    private List<VoteOutcome> awaitOutcomes(int expectedCount, Consumer<Consumer<List<VoteOutcome>>> call) {
         List<VoteOutcome> outcomes = new ArrayList<>();
-        client.requestVotes(operator.getOperatorKey(), batch, TIMEOUT, outcomes::addAll);
-        simulation.runUntil(() -> outcomes.size() >= batch.size(), TIMEOUT.multipliedBy(2));
+        call.accept(outcomes::addAll);
+        simulation.runUntil(() -> outcomes.size() >= expectedCount, TIMEOUT.multipliedBy(2));
         outcomes.sort(Comparator.comparingInt(VoteOutcome::index));
         return outcomes;
     }

@@ -11,8 +11,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
 import org.signonce.guarantor.reconfiguration.ReconfigurationProgress;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
-import org.signonce.protocol.KeyRange;
-import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRequest;
@@ -20,30 +18,18 @@ import org.signonce.runtime.Cancellable;
 
 /** Failover, repair, split, merge, move and reopen. */
 class ReconfigurationTest extends OperatorFixture {
-    private static final long MIDDLE_KEY = PartitionKey.HASH_COUNT / 2;
 
     @Test
     void keepsRecordsThroughASplitAndAMerge() {
         List<PaymentFactory.OwnedLock> locks = createLocks(40);
         assertVoted(spendEach(locks, 0));
 
-        reconfigure(new ReconfigurationPlan(
-                List.of(getShard()),
-                List.of(
-                        new ReconfigurationPlan.Child(new KeyRange(0, MIDDLE_KEY), List.of("n0", "n1", "n3")),
-                        new ReconfigurationPlan.Child(
-                                new KeyRange(MIDDLE_KEY, PartitionKey.LIMIT), List.of("n3", "n2", "n1"))),
-                10_000));
-        assertThat(getMap().shards()).hasSize(2);
+        splitShard();
         assertRefused(RefusalCode.CONFLICT, spendEach(locks, 5));
         assertVoted(spendEach(locks, 20));
         assertThat(getLockCount("n0") + getLockCount("n2")).isEqualTo(40);
 
-        reconfigure(new ReconfigurationPlan(
-                getMap().shards(),
-                List.of(new ReconfigurationPlan.Child(KeyRange.ALL, List.of("n2", "n0", "n1"))),
-                10_000));
-        assertThat(getMap().shards()).hasSize(1);
+        mergeShards();
         assertRefused(RefusalCode.CONFLICT, spendEach(locks, 25));
         assertVoted(spendEach(locks, 40));
         assertThat(getLockCount("n3")).isZero();

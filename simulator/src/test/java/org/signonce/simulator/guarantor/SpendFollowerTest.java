@@ -1,0 +1,148 @@
+package org.signonce.simulator.guarantor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.guarantor.member.MemberMethods;
+import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.runtime.Cancellable;
+
+/** One operator records the ledger's spends, whatever happens to its shards. */
+class SpendFollowerTest extends OperatorFixture {
+    private static final Duration POLL_DELAY = Duration.ofSeconds(1);
+
+    @Test
+    void refusesSettledCoinsAndStillVotesForTheirSpend() {
+        settle(List.of(payment));
+
+        assertThat(requestVotes(List.of(conflictingPayment)))
+                .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, payment.id()));
+        assertVoted(payment);
+    }
+
+    @Test
+    void refusesBothSpendsOfARaceInWhichItVotedForTheLoser() {
+        assertVoted(conflictingPayment);
+
+        settle(List.of(payment));
+
+        assertRefused(RefusalCode.CONFLICT, List.of(payment, conflictingPayment));
+    }
+
+    @Test
+    void writesNothingForSpendsThatItVotedFor() {
+        List<Payment> batch = spendEach(createLocks(20), 0);
+        assertVoted(batch);
+        List<SpendRecord> replicated = new ArrayList<>();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.hasMethod(MemberMethods.REPLICATE)) {
+                replicated.addAll(
+                        message.decodeRequest(MemberMethods.REPLICATE).entry().spends());
+            }
+        });
+
+        settle(batch);
+
+        assertThat(replicated).isEmpty();
+    }
+
+    @Test
+    void resumesFromItsProgressAfterASplitAMergeAndARestartOfAllNodes() {
+        List<PaymentFactory.OwnedLock> locks = createLocks(20);
+        settle(spendEach(locks, 0));
+        simulation.runFor(Duration.ofSeconds(7));
+        List<Long> queriedIndexes = new ArrayList<>();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.hasMethod(SpendFeedMethods.READ_SPEND_FEED)) {
+                queriedIndexes.add(message.decodeRequest(SpendFeedMethods.READ_SPEND_FEED)
+                        .cursor()
+                        .next()
+                        .index());
+            }
+        });
+
+        splitShard();
+        settle(spendEach(locks, 10));
+        mergeShards();
+        settle(spendEach(locks, 20));
+        restartNodes("n0", "n1", "n2", "n3");
+        moveShard("n3", "n1", "n2");
+        settle(spendEach(locks, 30));
+
+        for (long offset = 0; offset < 40; offset += 10) {
+            assertRefused(RefusalCode.CONFLICT, spendEach(locks, offset));
+        }
+        assertThat(queriedIndexes).isNotEmpty().allMatch(index -> index >= locks.size());
+    }
+
+    /** The follower skips the spend as written, although its write has failed. */
+    @Test
+    void replicatesASettledSpendWhoseVoteFailed() {
+        Cancellable loss = simulation.getNetwork().dropMessages(message -> message.hasMethod(MemberMethods.REPLICATE));
+        assertRefused(RefusalCode.UNAVAILABLE, payment);
+        settle(List.of(payment));
+        loss.cancel();
+        simulation.runFor(Duration.ofSeconds(4));
+
+        operator.getMachine("n0").losePower();
+        moveShard("n1", "n2", "n3");
+
+        assertRefused(RefusalCode.CONFLICT, conflictingPayment);
+    }
+
+    /** The primary's table holds the spend from a write of the previous configuration that reached no backup. */
+    @Test
+    void replicatesASettledSpendThatOnlyThePrimaryInherited() {
+        Cancellable loss = simulation.getNetwork().dropMessages(message -> message.hasMethod(MemberMethods.REPLICATE));
+        assertRefused(RefusalCode.UNAVAILABLE, payment);
+        call("n0", MemberMethods.SEAL, getShard());
+        loss.cancel();
+        moveShard("n0", "n1", "n2");
+        settle(List.of(payment));
+        simulation.runFor(Duration.ofSeconds(2));
+
+        operator.getMachine("n0").losePower();
+        moveShard("n1", "n2", "n3");
+
+        assertRefused(RefusalCode.CONFLICT, conflictingPayment);
+    }
+
+    @Test
+    void catchesUpBeforeItVotesAfterAPause() {
+        operator.getMachine("n0").pause();
+        simulation.runFor(POLL_DELAY);
+        spendEach(createLocks(30), 0).forEach(operator::settlePayment);
+        operator.settlePayment(payment);
+        simulation.runFor(Duration.ofSeconds(5));
+        simulation.schedule(
+                Duration.ofMillis(10), () -> operator.getMachine("n0").resume());
+
+        assertThat(requestVotes(List.of(conflictingPayment))).hasOnlyElementsOfType(VoteOutcome.Refused.class);
+        simulation.runFor(POLL_DELAY);
+        assertVoted(payment);
+    }
+
+    @Test
+    void votesWithoutDelayWhileTheLedgerIsSilent() {
+        simulation.getNetwork().dropMessages(message -> message.hasMethod(SpendFeedMethods.READ_SPEND_FEED));
+
+        for (int index = 0; index < 100; index++) {
+            simulation.runFor(Duration.ofMillis(150));
+            long startNanos = simulation.getNowNanos();
+            assertVoted(payments.createPayment(lock, index, 1));
+            assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(10));
+        }
+    }
+
+    private void settle(List<Payment> batch) {
+        batch.forEach(operator::settlePayment);
+        simulation.runFor(POLL_DELAY);
+    }
+}
