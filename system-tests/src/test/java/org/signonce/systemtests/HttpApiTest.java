@@ -1,5 +1,6 @@
 package org.signonce.systemtests;
 
+import org.signonce.protocol.api.ledger.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.HttpApiClient.createSubmission;
@@ -102,6 +103,8 @@ class HttpApiTest {
             JsonNode answer = api.sendRequest(gateway, apiKey, "/v1/payments/" + id + "/refunds", refund)
                     .requireSuccess();
             assertThat(answer.get("refund_id").asText()).isEqualTo(refund.get("refund_id"));
+            assertThat(answer.get("status").asText()).isEqualTo("refunded");
+            assertThat(answer.get("refunded_amount").asLong()).isEqualTo(30);
             assertThat(reversePayment(apiKey, payments.get(1))
                             .requireSuccess()
                             .get("status")
@@ -122,15 +125,22 @@ class HttpApiTest {
                         .get("refunded_amount")
                         .asLong())
                 .isEqualTo(30);
-        CLUSTER.getLedger().apply(new Operation.Transfer(wallets.getFirst().getPublicKey(), 7), merchantKey);
+        var transfer = new Operation.Transfer(wallets.getFirst().getPublicKey(), 7);
+        assertThat(CLUSTER.getLedger().submit(CLUSTER.getLedger().sign(transfer, merchantKey)).outcome())
+                .as("a transfer of payments inside their reversal window").isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+        CLUSTER.issueFunds(merchantKey.getPublicKey(), 10);
+        waitUntil("the issue is credited", () -> get("/v1/settlement").requireSuccess().get("available_balance").asLong() == 10);
+        CLUSTER.getLedger().apply(transfer, merchantKey);
+
 
         long expectedBalance =
-                payments.stream().mapToLong(payment -> payment.spend().amount()).sum() - 30 - 101 - 7;
+                payments.stream().mapToLong(payment -> payment.spend().amount()).sum() - 30 - 101 + 10 - 7;
         waitUntil(
                 "the refunds are paid",
                 () -> CLUSTER.getLedger().getAccount(merchantKey.getPublicKey()).balance() == expectedBalance);
         JsonNode settlement = get("/v1/settlement").requireSuccess();
         assertThat(settlement.get("balance").asLong()).isEqualTo(expectedBalance);
+        assertThat(settlement.get("reserved_balance").asLong()).isEqualTo(expectedBalance - 3);
         long lastHeight = settlement.get("sealed_height").asLong() + 2;
         waitUntil(
                 "the last batch is confirmed",
@@ -408,7 +418,7 @@ class HttpApiTest {
                         "closing_balance 0",
                         "refund_paid -30",
                         "refund_paid -101",
-                        "transfer_sent -7",
+                        "issue 10", "transfer_sent -7",
                         "opening_balance 0");
 
         long middleHeight = Long.parseLong(report.get(report.size() / 2).get("height"));
