@@ -20,6 +20,9 @@ The source of LevelDB 1.20, as `classic-level` 3.0.0 builds it, shows why the Ty
 | That, and the commit count in a second file, fsynced after the commit | Chosen. A suffix that was acknowledged is told from a torn one exactly. It costs a second fsync per commit, and a scan at each open |
 | A log of our own | Needs the same second file, and compaction, and still a reader for released stores |
 
+On a busy machine (load average 32 on 32 cores, one run), the median write went from 0.69 ms to 1.23 ms. A store of 289,000 entries of 180 bytes,
+written by the released SDK, opened in 4.1 s.
+
 Released stores have neither checksum nor seal, so the SDK also checks LevelDB's files before LevelDB may change them: the checksum of each log record
 and table block, and that the manifest's files exist. A damaged last record counts as torn only if the file is too short or has a sector of zeros.
 A released log that was cut short remains undetectable. The first open seals a store and changes its identity record, because a write by the released SDK

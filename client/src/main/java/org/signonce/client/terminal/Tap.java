@@ -55,7 +55,7 @@ public final class Tap {
         if (consumed || !spend.paymentId().equals(invoice.paymentId())) {
             return RefusalCode.WRONG_PAYMENT_ID;
         }
-        if (!(spend.payee() instanceof Payee.Account account && account.key().equals(invoice.merchant()))) {
+        if (!spend.payee().equals(new Payee.Account(invoice.merchant()))) {
             return RefusalCode.WRONG_PAYEE;
         }
         return spend.amount() == invoice.amount() ? null : RefusalCode.WRONG_AMOUNT;

@@ -29,7 +29,7 @@ final class PaymentListing {
     private MovementReader.@Nullable Position lastPosition;
     private int skippedCount;
 
-    private record Page(
+    private record PaymentPage(
             List<PaymentView> payments, @Nullable String nextCursor) {}
 
     PaymentListing(
@@ -91,7 +91,7 @@ final class PaymentListing {
                 }
                 payments.add(PaymentView.ofStatus(found.get(index).spend(), outcomes.get(index)));
             }
-            exchange.sendJson(new Page(payments, nextCursor));
+            exchange.sendJson(new PaymentPage(payments, nextCursor));
         });
     }
 }

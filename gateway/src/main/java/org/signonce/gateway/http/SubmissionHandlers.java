@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Committee;
@@ -38,11 +37,16 @@ final class SubmissionHandlers {
     private final PaymentService payments;
     private final SettlementService settlements;
 
-    /** Has exactly one of its two fields. */
-    private record Result(
-            @Nullable PaymentView payment, @Nullable ApiError error) {
-        Object toBatchItem() {
-            return error != null ? error.toJson() : Map.of("payment", Objects.requireNonNull(payment));
+    private sealed interface SubmissionResult {
+        record Accepted(PaymentView payment) implements SubmissionResult {}
+
+        record Failed(ApiError error) implements SubmissionResult {}
+
+        default Object toBatchItem() {
+            return switch (this) {
+                case Accepted(PaymentView payment) -> Map.of("payment", payment);
+                case Failed(ApiError error) -> error.toJson();
+            };
         }
     }
 
@@ -71,11 +75,10 @@ final class SubmissionHandlers {
     Consumer<Exchange> preparePayment(ApiRequest request) {
         PaymentRequest payment = parseSubmission(request.credential(), request.parseBody(FIELDS));
         return exchange -> submitPayment(exchange, payment, result -> {
-            if (result.error() != null) {
-                exchange.sendError(result.error());
-            } else {
-                exchange.sendJson(Objects.requireNonNull(result.payment()));
-            }
+switch (result) {
+case SubmissionResult.Accepted(PaymentView view) -> exchange.sendJson(view);
+case SubmissionResult.Failed(ApiError error) -> exchange.sendError(error);
+}
         });
     }
 
@@ -120,7 +123,7 @@ final class SubmissionHandlers {
         return request;
     }
 
-    private void submitPayment(Exchange exchange, PaymentRequest request, Consumer<Result> callback) {
+    private void submitPayment(Exchange exchange, PaymentRequest request, Consumer<SubmissionResult> callback) {
         long deadlineMillis = environment.getMonotonicMillis() + request.timeoutMillis();
         payments.submitPayment(exchange.getConnectionId(), request, outcome -> {
             boolean isListening = exchange.isOpen();
@@ -134,12 +137,12 @@ final class SubmissionHandlers {
         });
     }
 
-    private static Result translateOutcome(Spend spend, PaymentOutcome outcome) {
+    private static SubmissionResult translateOutcome(Spend spend, PaymentOutcome outcome) {
         return switch (outcome.status()) {
-            case ACCEPTED -> new Result(PaymentView.ofAccepted(spend), null);
-            case REFUSED -> new Result(null, ApiError.ofRefusal(Objects.requireNonNull(outcome.refusal())));
-            case TIMED_OUT -> new Result(null, ApiError.TIMED_OUT);
-            case PENDING, IN_PROGRESS -> new Result(null, ApiError.PENDING);
+            case ACCEPTED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend));
+            case REFUSED -> new SubmissionResult.Failed(ApiError.ofRefusal(Objects.requireNonNull(outcome.refusal())));
+            case TIMED_OUT -> new SubmissionResult.Failed(ApiError.TIMED_OUT);
+            case PENDING, IN_PROGRESS -> new SubmissionResult.Failed(ApiError.PENDING);
         };
     }
 
@@ -148,11 +151,11 @@ final class SubmissionHandlers {
      * The ledger tells that case from a real refusal, which stands if the ledger does not answer by the deadline.
      */
     private void findEarlierOutcome(
-            PaymentRequest request, RefusalCode refusal, long deadlineMillis, Consumer<Result> callback) {
+            PaymentRequest request, RefusalCode refusal, long deadlineMillis, Consumer<SubmissionResult> callback) {
         Spend spend = request.payment().spend();
-        Result refused = new Result(null, ApiError.ofRefusal(refusal));
-        CompletableFuture<Result> firstResult = new CompletableFuture<>();
-        Consumer<Result> finish = result -> {
+        SubmissionResult refused = new SubmissionResult.Failed(ApiError.ofRefusal(refusal));
+        CompletableFuture<SubmissionResult> firstResult = new CompletableFuture<>();
+        Consumer<SubmissionResult> finish = result -> {
             if (firstResult.complete(result)) {
                 callback.accept(result);
             }
@@ -165,8 +168,8 @@ final class SubmissionHandlers {
             timer.cancel();
             finish.accept(
                     switch (outcomes.getFirst().state()) {
-                        case RECEIVED, CONFIRMED -> new Result(PaymentView.ofAccepted(spend), null);
-                        case VOIDED, REFUND_DUE -> new Result(null, ApiError.ofRefusal(RefusalCode.REVERSED));
+                        case RECEIVED, CONFIRMED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend));
+                        case VOIDED, REFUND_DUE -> new SubmissionResult.Failed(ApiError.ofRefusal(RefusalCode.REVERSED));
                         case REFUSED, UNKNOWN, CLAIMED, REFUNDED, REFUND_OWED -> refused;
                     });
         });
