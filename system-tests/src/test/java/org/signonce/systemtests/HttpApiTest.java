@@ -1,6 +1,5 @@
 package org.signonce.systemtests;
 
-import org.signonce.protocol.api.ledger.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.HttpApiClient.createSubmission;
@@ -43,6 +42,7 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -126,12 +126,20 @@ class HttpApiTest {
                         .asLong())
                 .isEqualTo(30);
         var transfer = new Operation.Transfer(wallets.getFirst().getPublicKey(), 7);
-        assertThat(CLUSTER.getLedger().submit(CLUSTER.getLedger().sign(transfer, merchantKey)).outcome())
-                .as("a transfer of payments inside their reversal window").isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+        assertThat(CLUSTER.getLedger()
+                        .submit(CLUSTER.getLedger().sign(transfer, merchantKey))
+                        .outcome())
+                .as("a transfer of payments inside their reversal window")
+                .isEqualTo(Outcome.INSUFFICIENT_FUNDS);
         CLUSTER.issueFunds(merchantKey.getPublicKey(), 10);
-        waitUntil("the issue is credited", () -> get("/v1/settlement").requireSuccess().get("available_balance").asLong() == 10);
+        waitUntil(
+                "the issue is credited",
+                () -> get("/v1/settlement")
+                                .requireSuccess()
+                                .get("available_balance")
+                                .asLong()
+                        == 10);
         CLUSTER.getLedger().apply(transfer, merchantKey);
-
 
         long expectedBalance =
                 payments.stream().mapToLong(payment -> payment.spend().amount()).sum() - 30 - 101 + 10 - 7;
@@ -418,7 +426,8 @@ class HttpApiTest {
                         "closing_balance 0",
                         "refund_paid -30",
                         "refund_paid -101",
-                        "issue 10", "transfer_sent -7",
+                        "issue 10",
+                        "transfer_sent -7",
                         "opening_balance 0");
 
         long middleHeight = Long.parseLong(report.get(report.size() / 2).get("height"));

@@ -24,7 +24,8 @@ final class HttpMerchant {
     HttpMerchant(ClusterExtension cluster) throws Exception {
         api = cluster.closeAfterTest(new HttpApiClient(cluster.getDeployment()));
         key = cluster.createMerchant();
-        credential = new TokenAuthority(cluster.getDeployment().readTokenSecret()).issueMerchantCredential(key.getPublicKey());
+        credential = new TokenAuthority(cluster.getDeployment().readTokenSecret())
+                .issueMerchantCredential(key.getPublicKey());
     }
 
     static PaymentId issuePaymentId() {
@@ -33,8 +34,11 @@ final class HttpMerchant {
 
     /** Returns a payment's status, and its paid, refunded and owed amounts. */
     static List<Object> summarizePayment(JsonNode payment) {
-        return List.of(payment.get("status").asText(), payment.get("paid_amount").asInt(),
-                payment.get("refunded_amount").asInt(), payment.get("owed_amount").asInt());
+        return List.of(
+                payment.get("status").asText(),
+                payment.get("paid_amount").asInt(),
+                payment.get("refunded_amount").asInt(),
+                payment.get("owed_amount").asInt());
     }
 
     Payment signPayment(Wallet wallet, long amount) {
@@ -43,7 +47,11 @@ final class HttpMerchant {
 
     /** Returns the path of the accepted payment. */
     String acceptPayment(Payment payment) throws Exception {
-        return "/v1/payments/" + call("/v1/payments", HttpApiClient.createSubmission(payment)).requireSuccess().get("id").asText();
+        return "/v1/payments/"
+                + call("/v1/payments", HttpApiClient.createSubmission(payment))
+                        .requireSuccess()
+                        .get("id")
+                        .asText();
     }
 
     Reply reverseTap(Payment payment, PaymentId paymentId) throws Exception {

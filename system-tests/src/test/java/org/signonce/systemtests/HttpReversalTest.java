@@ -69,7 +69,8 @@ class HttpReversalTest {
     @BeforeEach
     void createMerchant() throws Exception {
         merchant = new HttpMerchant(CLUSTER);
-        client = CLUSTER.closeAfterTest(ProductionEnvironment.builder("client", CLUSTER.getNetwork()).build());
+        client = CLUSTER.closeAfterTest(
+                ProductionEnvironment.builder("client", CLUSTER.getNetwork()).build());
     }
 
     @Test
@@ -79,21 +80,27 @@ class HttpReversalTest {
         String path = merchant.acceptPayment(purchase);
         CLUSTER.getLedger().awaitConfirmed(purchase.spend(), TIMEOUT);
         Payment badlySigned = new Payment(purchase.spend().sign(ClusterExtension.generateKey()), purchase.locks());
-        PaymentId otherTerminalsTap = new PaymentId(2, purchase.spend().paymentId().nonceHigh(), purchase.spend().paymentId().nonceLow());
+        PaymentId otherTerminalsTap = new PaymentId(
+                2,
+                purchase.spend().paymentId().nonceHigh(),
+                purchase.spend().paymentId().nonceLow());
 
         for (Payment shown : List.of(purchase, badlySigned)) {
             for (PaymentId tap : List.of(issuePaymentId(), otherTerminalsTap)) {
                 Map<String, Object> submission = createSubmission(shown);
                 submission.put("payment_id", tap.toString());
                 merchant.call("/v1/payments", submission).requireError(402, "wrong_payment_id", "payment_id");
-                JsonNode batch = merchant.call("/v1/payment-batches", Map.of("payments", List.of(submission))).requireSuccess();
+                JsonNode batch = merchant.call("/v1/payment-batches", Map.of("payments", List.of(submission)))
+                        .requireSuccess();
                 assertThat(batch.at("/results/0/error/code").asText()).isEqualTo("wrong_payment_id");
 
                 merchant.reverseTap(shown, tap).requireError(402, "wrong_payment_id", "payment_id");
                 var reversal = new NamedReversal(tap, new ReversalRequest(merchant.credential, shown), false);
-                assertThat(callGateway(GatewayMethods.REVERSE_PAYMENTS, reversal)).isEqualTo(SettlementOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
+                assertThat(callGateway(GatewayMethods.REVERSE_PAYMENTS, reversal))
+                        .isEqualTo(SettlementOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
             }
-            Reply unnamed = merchant.call("/v1/reversals", Map.of("payment", HexFormat.of().formatHex(shown.encode())));
+            Reply unnamed = merchant.call(
+                    "/v1/reversals", Map.of("payment", HexFormat.of().formatHex(shown.encode())));
             unnamed.requireError(409, "payment_id_required", "payment_id");
             assertThat(unnamed.parseBody().at("/error/retryable").asBoolean()).isTrue();
         }
@@ -103,7 +110,8 @@ class HttpReversalTest {
         Map<String, Object> submission = createSubmission(underpaid);
         submission.put("amount", 4_000);
         merchant.call("/v1/payments", submission).requireError(402, "wrong_amount", "amount");
-        assertThat(summarizePayment(merchant.reverseTap(underpaid, tap).requireSuccess())).containsExactly("voided", 0, 0, 0);
+        assertThat(summarizePayment(merchant.reverseTap(underpaid, tap).requireSuccess()))
+                .containsExactly("voided", 0, 0, 0);
         waitForBalance(wallet.getPublicKey(), 1);
         assertThat(summarizePayment(merchant.get(path))).containsExactly("confirmed", 4_000, 0, 0);
         assertThat(merchant.get("/v1/settlement").get("balance").asLong()).isEqualTo(4_000);
@@ -118,7 +126,9 @@ class HttpReversalTest {
         for (Payment payment : List.of(accepted, merchant.signPayment(wallet, 100))) {
             merchant.reverseTap(payment, payment.spend().paymentId()).requireSuccess();
             for (int gatewayIndex : List.of(2, 1, 0)) {
-                merchant.api.sendRequest(gatewayIndex, merchant.credential.toApiKey(), "/v1/payments", createSubmission(payment))
+                merchant.api
+                        .sendRequest(
+                                gatewayIndex, merchant.credential.toApiKey(), "/v1/payments", createSubmission(payment))
                         .requireError(402, "reversed", "payment");
             }
         }
@@ -137,9 +147,11 @@ class HttpReversalTest {
         }
 
         PaymentId tap = payment.spend().paymentId();
-        Reply reply = merchant.api.postOnce(0, merchant.credential.toApiKey(), "/v1/reversals", createReversal(payment, tap), TIMEOUT);
+        Reply reply = merchant.api.postOnce(
+                0, merchant.credential.toApiKey(), "/v1/reversals", createReversal(payment, tap), TIMEOUT);
         reply.requireError(503, "reversal_not_final", null);
-        assertThat(CLUSTER.getLedger().getSpendStatus(payment.spend()).reversal()).isNotNull();
+        assertThat(CLUSTER.getLedger().getSpendStatus(payment.spend()).reversal())
+                .isNotNull();
         CLUSTER.getCluster().startAll(_ -> {});
         merchant.reverseTap(payment, tap).requireSuccess();
         waitForBalance(wallet.getPublicKey(), 280);
@@ -150,25 +162,38 @@ class HttpReversalTest {
         Wallet wallet = CLUSTER.createFundedWallet(1_000);
         Payment payment = merchant.signPayment(wallet, 300);
         String path = merchant.acceptPayment(payment);
-        waitUntil("the reversal window ends", () -> merchant.get("/v1/settlement").get("available_balance").asLong() == 300);
-        CLUSTER.getLedger().apply(new Operation.Transfer(ClusterExtension.generateKey().getPublicKey(), 300), merchant.key);
+        waitUntil(
+                "the reversal window ends",
+                () -> merchant.get("/v1/settlement").get("available_balance").asLong() == 300);
+        CLUSTER.getLedger()
+                .apply(new Operation.Transfer(ClusterExtension.generateKey().getPublicKey(), 300), merchant.key);
 
-        merchant.call(path + "/refunds", Map.of("refund_id", "late", "amount", 300)).requireError(409, "insufficient_funds", "amount");
+        merchant.call(path + "/refunds", Map.of("refund_id", "late", "amount", 300))
+                .requireError(409, "insufficient_funds", "amount");
         var refund = new RefundRequest(merchant.credential, payment.spend(), 1, 300);
-        assertThat(callGateway(GatewayMethods.REFUND_PAYMENTS, refund).refusal()).isEqualTo(RefusalCode.INSUFFICIENT_FUNDS);
-        assertThat(callGateway(GatewayMethods.REFUND_PAYMENTS_V1, refund).refusal()).isEqualTo(RefusalCode.REFUND_LIMIT_EXCEEDED);
+        assertThat(callGateway(GatewayMethods.REFUND_PAYMENTS, refund).refusal())
+                .isEqualTo(RefusalCode.INSUFFICIENT_FUNDS);
+        assertThat(callGateway(GatewayMethods.REFUND_PAYMENTS_V1, refund).refusal())
+                .isEqualTo(RefusalCode.REFUND_LIMIT_EXCEEDED);
 
-        JsonNode reversal = merchant.reverseTap(payment, payment.spend().paymentId()).requireSuccess();
+        JsonNode reversal =
+                merchant.reverseTap(payment, payment.spend().paymentId()).requireSuccess();
         assertThat(summarizePayment(reversal)).containsExactly("refund_due", 300, 0, 300);
-        waitUntil("the debt is booked", () -> merchant.get("/v1/settlement").get("refund_debt").asLong() == 300);
+        waitUntil(
+                "the debt is booked",
+                () -> merchant.get("/v1/settlement").get("refund_debt").asLong() == 300);
         assertThat(summarizePayment(merchant.get(path))).containsExactly("refund_due", 300, 0, 300);
-        assertThat(callGateway(GatewayMethods.GET_PAYMENT_STATUS_V1, new StatusRequest(merchant.credential, payment.spend())))
+        assertThat(callGateway(
+                        GatewayMethods.GET_PAYMENT_STATUS_V1, new StatusRequest(merchant.credential, payment.spend())))
                 .isEqualTo(new SettlementOutcomeV1(SettlementOutcome.State.REFUND_DUE, null, 0));
-        assertThat(CLUSTER.getLedger().getAccount(wallet.getPublicKey()).balance()).isZero();
+        assertThat(CLUSTER.getLedger().getAccount(wallet.getPublicKey()).balance())
+                .isZero();
 
         CLUSTER.issueFunds(merchant.key.getPublicKey(), 300);
         waitForBalance(wallet.getPublicKey(), 300);
-        waitUntil("the debt is paid", () -> summarizePayment(merchant.get(path)).equals(List.of("refund_due", 300, 300, 0)));
+        waitUntil(
+                "the debt is paid",
+                () -> summarizePayment(merchant.get(path)).equals(List.of("refund_due", 300, 300, 0)));
     }
 
     /** Runs last, because it convicts operators. */
@@ -180,41 +205,70 @@ class HttpReversalTest {
         settleFirstCoinsToOwner(payment.spend(), 200, owner);
 
         String path = merchant.acceptPayment(payment);
-        waitUntil("the claim is listed", () -> !merchant.get("/v1/payments").get("payments").isEmpty());
-        waitUntil("the locks have paid", () -> merchant.get("/v1/settlement").get("balance").asLong() >= 500);
+        waitUntil(
+                "the claim is listed",
+                () -> !merchant.get("/v1/payments").get("payments").isEmpty());
+        waitUntil(
+                "the locks have paid",
+                () -> merchant.get("/v1/settlement").get("balance").asLong() >= 500);
         JsonNode claims = merchant.get("/v1/settlement").get("claims");
         assertThat(claims.get("claim_count").asLong()).isEqualTo(1);
         assertThat(claims.get("claimed_amount").asLong()).isEqualTo(200);
         assertThat(claims.get("outstanding_amount").asLong()).isEqualTo(200);
         assertThat(summarizePayment(merchant.get(path))).containsExactly("claimed", 500, 0, 0);
         assertThat(merchant.get("/v1/payments").get("payments")).containsExactly(merchant.get(path));
-        assertThat(CLUSTER.runCommand("merchant", "balance", "--merchant", merchant.key.getPublicKey()).requireSuccess().stdout())
+        assertThat(CLUSTER.runCommand("merchant", "balance", "--merchant", merchant.key.getPublicKey())
+                        .requireSuccess()
+                        .stdout())
                 .contains("balance 500", "unpaid claims 200");
 
         String apiKey = merchant.credential.toApiKey();
-        waitUntil("the batch is confirmed", () -> merchant.api.readReport(0, apiKey, "").size() > 2);
+        waitUntil(
+                "the batch is confirmed",
+                () -> merchant.api.readReport(0, apiKey, "").size() > 2);
         assertThat(merchant.api.readReport(0, apiKey, ""))
-                .map(row -> String.join(" ", row.get("type"), row.get("amount"), row.get("balance"), row.get("payment_id")))
-                .containsExactly("closing_balance 0 500 ", "claimed_payment 500 500 " + payment.spend().paymentId(), "opening_balance 0 0 ");
+                .map(row ->
+                        String.join(" ", row.get("type"), row.get("amount"), row.get("balance"), row.get("payment_id")))
+                .containsExactly(
+                        "closing_balance 0 500 ",
+                        "claimed_payment 500 500 " + payment.spend().paymentId(),
+                        "opening_balance 0 0 ");
     }
 
     /** Signs with the keys of a quorum, so the guarantors themselves never see the spend. */
     private void settleFirstCoinsToOwner(Spend payment, long amount, SigningKey owner) {
         NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
         var input = new Input(payment.inputs().getFirst().lockId(), 0, amount);
-        var spend = new Spend(networkId, payment.owner(), payment.committeeId(), List.of(input), new Payee.Account(payment.owner()), issuePaymentId());
-        List<Vote> votes = IntStream.range(0, 5).mapToObj(index -> Vote.sign(networkId, spend.id(), CLUSTER.getDeployment().readOperatorKey(index))).toList();
-        List<Decision> decisions = client.<CallResult<List<Decision>>>await(done -> new LedgerClient(client, CLUSTER.getNetwork())
-                        .submitCertificates(List.of(new Certificate(spend.sign(owner), votes)), done)).getOrThrow();
+        var spend = new Spend(
+                networkId,
+                payment.owner(),
+                payment.committeeId(),
+                List.of(input),
+                new Payee.Account(payment.owner()),
+                issuePaymentId());
+        List<Vote> votes = IntStream.range(0, 5)
+                .mapToObj(index ->
+                        Vote.sign(networkId, spend.id(), CLUSTER.getDeployment().readOperatorKey(index)))
+                .toList();
+        List<Decision> decisions = client.<CallResult<List<Decision>>>await(done -> new LedgerClient(
+                                client, CLUSTER.getNetwork())
+                        .submitCertificates(List.of(new Certificate(spend.sign(owner), votes)), done))
+                .getOrThrow();
         assertThat(decisions.getFirst().outcome()).isEqualTo(Outcome.SETTLED);
     }
 
     private <Q, R> R callGateway(Method<List<Q>, List<R>> method, Q request) {
-        Endpoint gateway = CLUSTER.getNetwork().gatewayGroups().getFirst().members().getFirst();
-        return client.<CallResult<List<R>>>await(done -> client.getNetwork().call(gateway, method, List.of(request), TIMEOUT, done)).getOrThrow().getFirst();
+        Endpoint gateway =
+                CLUSTER.getNetwork().gatewayGroups().getFirst().members().getFirst();
+        return client.<CallResult<List<R>>>await(
+                        done -> client.getNetwork().call(gateway, method, List.of(request), TIMEOUT, done))
+                .getOrThrow()
+                .getFirst();
     }
 
     private static void waitForBalance(PublicKey account, long expected) throws Exception {
-        waitUntil("the balance is " + expected, () -> CLUSTER.getLedger().getAccount(account).balance() == expected);
+        waitUntil(
+                "the balance is " + expected,
+                () -> CLUSTER.getLedger().getAccount(account).balance() == expected);
     }
 }

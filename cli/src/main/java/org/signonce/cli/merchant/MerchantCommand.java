@@ -1,6 +1,5 @@
 package org.signonce.cli.merchant;
 
-import org.signonce.protocol.api.ledger.ClaimTotals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
 import picocli.CommandLine.Command;
@@ -29,7 +29,13 @@ public final class MerchantCommand {
     private static final String MERCHANT_HELP =
             "The merchant's public key. Default: the local cluster's sample merchant.";
 
-    private record BalanceView(long balance, long availableBalance, long reservedBalance, long refundDebt, ClaimTotals claims, @Nullable PublicKey reversalKey) {}
+    private record BalanceView(
+            long balance,
+            long availableBalance,
+            long reservedBalance,
+            long refundDebt,
+            ClaimTotals claims,
+            @Nullable PublicKey reversalKey) {}
 
     /** Selects one API key, and the acquirer's files from which it is derived. */
     static final class ApiKeyOptions {
@@ -171,10 +177,22 @@ public final class MerchantCommand {
         PublicKey merchant = getMerchant(network, merchantHex);
         try (Ledger ledger = Ledger.connect(network.readNetwork())) {
             AccountDetails account = ledger.getAccountDetails(merchant);
-            var view = new BalanceView(account.status().balance(), account.getAvailableAmount(), account.reservedAmount(),
-                    account.status().refundDebt(), ledger.getClaimTotals(merchant), account.status().reversalKey());
-            output.printResult(view, "balance %d (available %d, reserved %d), refunds owed %d, unpaid claims %d"
-                    .formatted(view.balance(), view.availableBalance(), view.reservedBalance(), view.refundDebt(), view.claims().outstandingAmount()));
+            var view = new BalanceView(
+                    account.status().balance(),
+                    account.getAvailableAmount(),
+                    account.reservedAmount(),
+                    account.status().refundDebt(),
+                    ledger.getClaimTotals(merchant),
+                    account.status().reversalKey());
+            output.printResult(
+                    view,
+                    "balance %d (available %d, reserved %d), refunds owed %d, unpaid claims %d"
+                            .formatted(
+                                    view.balance(),
+                                    view.availableBalance(),
+                                    view.reservedBalance(),
+                                    view.refundDebt(),
+                                    view.claims().outstandingAmount()));
         }
     }
 

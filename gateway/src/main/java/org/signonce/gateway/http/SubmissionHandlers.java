@@ -75,10 +75,10 @@ final class SubmissionHandlers {
     Consumer<Exchange> preparePayment(ApiRequest request) {
         PaymentRequest payment = parseSubmission(request.credential(), request.parseBody(FIELDS));
         return exchange -> submitPayment(exchange, payment, result -> {
-switch (result) {
-case SubmissionResult.Accepted(PaymentView view) -> exchange.sendJson(view);
-case SubmissionResult.Failed(ApiError error) -> exchange.sendError(error);
-}
+            switch (result) {
+                case SubmissionResult.Accepted(PaymentView view) -> exchange.sendJson(view);
+                case SubmissionResult.Failed(ApiError error) -> exchange.sendError(error);
+            }
         });
     }
 
@@ -169,7 +169,8 @@ case SubmissionResult.Failed(ApiError error) -> exchange.sendError(error);
             finish.accept(
                     switch (outcomes.getFirst().state()) {
                         case RECEIVED, CONFIRMED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend));
-                        case VOIDED, REFUND_DUE -> new SubmissionResult.Failed(ApiError.ofRefusal(RefusalCode.REVERSED));
+                        case VOIDED, REFUND_DUE ->
+                            new SubmissionResult.Failed(ApiError.ofRefusal(RefusalCode.REVERSED));
                         case REFUSED, UNKNOWN, CLAIMED, REFUNDED, REFUND_OWED -> refused;
                     });
         });
