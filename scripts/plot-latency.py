@@ -11,7 +11,7 @@ LEFT, RIGHT = 70, 850
 LATENCY_TOP, LATENCY_BOTTOM = 50, 290
 RATE_TOP, RATE_BOTTOM = 310, 400
 FAULT_TOP, FAULT_ROW_HEIGHT = 412, 14
-MIN_LATENCY_MS, MAX_LATENCY_MS, DEADLINE_MS = 1, 3000, 300
+MIN_LATENCY_MILLIS, MAX_LATENCY_MILLIS, DEADLINE_MILLIS = 1, 3000, 300
 PERCENTILES = [("p999", "p99.9", "#d55e00"), ("p99", "p99", "#e69f00"), ("p50", "p50", "#0072b2")]
 
 
@@ -32,9 +32,9 @@ def scale_time(seconds, duration_seconds):
     return LEFT + (RIGHT - LEFT) * min(max(seconds, 0), duration_seconds) / duration_seconds
 
 
-def scale_latency(latency_ms):
-    bounded_ms = min(max(latency_ms, MIN_LATENCY_MS), MAX_LATENCY_MS)
-    share = math.log(bounded_ms / MIN_LATENCY_MS) / math.log(MAX_LATENCY_MS / MIN_LATENCY_MS)
+def scale_latency(latency_millis):
+    bounded_millis = min(max(latency_millis, MIN_LATENCY_MILLIS), MAX_LATENCY_MILLIS)
+    share = math.log(bounded_millis / MIN_LATENCY_MILLIS) / math.log(MAX_LATENCY_MILLIS / MIN_LATENCY_MILLIS)
     return LATENCY_BOTTOM - (LATENCY_BOTTOM - LATENCY_TOP) * share
 
 
@@ -43,11 +43,11 @@ def format_series(values, color):
 
 
 def draw_latency(series):
-    for latency_ms in (1, 10, 100, 1000):
-        yield format_grid_line(scale_latency(latency_ms), f"{latency_ms} ms")
-    deadline_y = scale_latency(DEADLINE_MS)
+    for latency_millis in (1, 10, 100, 1000):
+        yield format_grid_line(scale_latency(latency_millis), f"{latency_millis} ms")
+    deadline_y = scale_latency(DEADLINE_MILLIS)
     yield format_line([(LEFT, deadline_y), (RIGHT, deadline_y)], "#c00", "6 4")
-    yield format_text(LEFT - 6, deadline_y, f"{DEADLINE_MS} ms", "end", "#c00")
+    yield format_text(LEFT - 6, deadline_y, f"{DEADLINE_MILLIS} ms", "end", "#c00")
     for index, (key, label, color) in enumerate(PERCENTILES):
         yield format_series([scale_latency(second["latency_ms"][key]) for second in series], color)
         yield format_text(RIGHT + 8, LATENCY_TOP + 90 + 18 * index, label, color=color)
@@ -57,7 +57,7 @@ def draw_rate(series):
     max_rate = max(1, max(second["attempted"] for second in series))
     yield format_grid_line(RATE_TOP, f"{max_rate:,}/s")
     yield format_grid_line(RATE_BOTTOM, "0")
-    curves = [("attempted", "attempted", "#999"), ("accepted_in_time", f"accepted in {DEADLINE_MS} ms", "#009e73")]
+    curves = [("attempted", "attempted", "#999"), ("accepted_in_time", f"accepted in {DEADLINE_MILLIS} ms", "#009e73")]
     for index, (key, label, color) in enumerate(curves):
         yield format_series([RATE_BOTTOM - (RATE_BOTTOM - RATE_TOP) * second[key] / max_rate for second in series], color)
         yield format_text(RIGHT + 8, RATE_TOP + 10 + 18 * index, label, color=color)
@@ -83,7 +83,7 @@ def draw_report(report, title):
     yield format_text(
         LEFT,
         32,
-        f"{report['accepted_per_second']:,.0f} accepted/s; {report['success_ratio']:.4%} within {DEADLINE_MS} ms; "
+        f"{report['accepted_per_second']:,.0f} accepted/s; {report['success_ratio']:.4%} within {DEADLINE_MILLIS} ms; "
         f"{report['min_window_success_ratio']:.3%} in the worst 10 s; {len(report['violations'])} violations",
     )
     yield from draw_latency(series)

@@ -59,7 +59,7 @@ install_node() {
 }
 
 # Prints the Unix time of the boot in milliseconds, as first observed, so that samples ignore later clock steps.
-get_boot_time_ms() {
+get_boot_time_millis() {
   local file uptime
   file=$output_directory/boot-$(</proc/sys/kernel/random/boot_id).time
   if [[ ! -s $file ]]; then
@@ -69,16 +69,16 @@ get_boot_time_ms() {
   cat "$file"
 }
 
-# Prints 'role time_ms pid cpu_us written_bytes disk_bytes resident_bytes' periodically until the process ends.
+# Prints 'role time_millis pid cpu_us written_bytes disk_bytes resident_bytes' periodically until the process ends.
 sample_usage() {
-  local name=$1 role=$2 pid=$3 boot_time_ms=$4 stat uptime written_bytes disk_bytes tick_us page_bytes
+  local name=$1 role=$2 pid=$3 boot_time_millis=$4 stat uptime written_bytes disk_bytes tick_us page_bytes
   tick_us=$((1000000 / $(getconf CLK_TCK)))
   page_bytes=$(getconf PAGESIZE)
   while read -ra stat <"/proc/$pid/stat" && [[ ${stat[2]} != Z ]]; do
     read -r uptime _ </proc/uptime
     written_bytes=$(sed -n 's/^write_bytes: //p' "/proc/$pid/io") || true
     disk_bytes=$(du -sB1 "$data_directory/$name/data") || true
-    echo "$role $((boot_time_ms + 10#${uptime/./} * 10)) $pid $(((stat[13] + stat[14]) * tick_us))" \
+    echo "$role $((boot_time_millis + 10#${uptime/./} * 10)) $pid $(((stat[13] + stat[14]) * tick_us))" \
       "${written_bytes:-0} ${disk_bytes%%[^0-9]*} $((stat[23] * page_bytes))"
     sleep "$SAMPLE_INTERVAL_SECONDS"
   done
@@ -97,7 +97,7 @@ start_node() {
   ) </dev/null >>"$output_directory/$1.log" 2>&1 3<&- &
   pid=$!
   echo "$pid" >"$output_directory/$1.pid"
-  sample_usage "$1" "$2" "$pid" "$(get_boot_time_ms)" </dev/null >>"$output_directory/$1.usage" 2>/dev/null 3<&- &
+  sample_usage "$1" "$2" "$pid" "$(get_boot_time_millis)" </dev/null >>"$output_directory/$1.usage" 2>/dev/null 3<&- &
 }
 
 wait_for_node() {

@@ -1,5 +1,7 @@
 package org.signonce.cli;
 
+import org.signonce.cli.cluster.BondCommand;
+import org.signonce.cli.cluster.PolicyCommand;
 import java.nio.file.Path;
 import org.signonce.cli.bench.BenchCommand;
 import org.signonce.cli.bench.CheckCommand;
@@ -39,6 +41,8 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             OperatorCommand.class,
             CommitteeCommand.class,
+ BondCommand.class,
+ PolicyCommand.class,
             BenchCommand.class,
             CheckCommand.class,
             VersionCommand.class,

@@ -26,7 +26,7 @@ import org.signonce.runtime.config.Json;
  * @param operators number of guarantor operators; by default those of one committee
  * @param nodesPerOperator guarantor processes of each operator
  * @param committeeSize n, the number of operators in a committee; by default as many as possible
- * @param threshold k, the number of votes in a certificate; by default {@link QuorumRule#createDefault}
+ * @param threshold k, the number of votes in a certificate; by default {@link CommitteeQuorum#createDefault}
  * @param committees number of genesis committees; 0 selects the fewest that include every operator
  * @param shardsPerCommittee initial shards of a committee at each operator; 0 selects {@code nodesPerOperator}
  * @param replicationFactor members of each shard; 0 selects 3, or {@code nodesPerOperator} if that is less
@@ -78,7 +78,7 @@ public record Topology(
             List.of("operators", "committee_size", "threshold", "committees");
 
     public Topology {
-        var _ = new QuorumRule(threshold, committeeSize);
+        var _ = new CommitteeQuorum(threshold, committeeSize);
         requireAtLeast("operators", operators, committeeSize);
         requireAtLeast("nodes_per_operator", nodesPerOperator, 1);
         committees = committees == 0 ? Math.ceilDiv(operators, committeeSize) : committees;
@@ -106,8 +106,8 @@ public record Topology(
         return new Builder();
     }
 
-    public QuorumRule getQuorumRule() {
-        return new QuorumRule(threshold, committeeSize);
+    public CommitteeQuorum getQuorum() {
+        return new CommitteeQuorum(threshold, committeeSize);
     }
 
     /**
@@ -130,13 +130,6 @@ public record Topology(
             }
         }
         return equals(Json.convert(file.toString(), stated, Topology.class));
-    }
-
-    /** Returns the indexes of the operators that are in no genesis committee, because {@code committees} is too low. */
-    public List<Integer> listSpareOperators() {
-        return IntStream.range((int) Math.min(operators, (long) committees * committeeSize), operators)
-                .boxed()
-                .toList();
     }
 
     /** Returns the operator indexes of a genesis committee. Committees overlap once the operators are used up. */
@@ -300,7 +293,7 @@ public record Topology(
                     size,
                     threshold != null
                             ? threshold
-                            : QuorumRule.createDefault(size).threshold(),
+                            : CommitteeQuorum.createDefault(size).threshold(),
                     committees,
                     shardsPerCommittee,
                     replicationFactor,
@@ -326,7 +319,7 @@ public record Topology(
             }
             int size;
             if (threshold != null) {
-                size = Math.max(MIN_SIZE_FOR_STATED_THRESHOLD, QuorumRule.getMaxSafeSize(threshold));
+                size = Math.max(MIN_SIZE_FOR_STATED_THRESHOLD, CommitteeQuorum.getMaxSafeSize(threshold));
             } else if (operators == null) {
                 size = DEFAULT_COMMITTEE_SIZE;
             } else {

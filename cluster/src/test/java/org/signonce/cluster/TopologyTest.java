@@ -57,12 +57,12 @@ class TopologyTest {
             {"operators": 7, "threshold": 5}                      | 7  | 1  | 5-of-7
             {"operators": 1, "committee_size": 1, "threshold": 1} | 1  | 1  | 1-of-1
             """)
-    void omittedCommitteeKeysFollowFromTheStatedOnes(String json, int operators, int committees, String quorumRule) {
+    void omittedCommitteeKeysFollowFromTheStatedOnes(String json, int operators, int committees, String quorum) {
         Topology topology = parseTopology(json);
 
         assertThat(topology.operators()).isEqualTo(operators);
         assertThat(topology.committees()).isEqualTo(committees);
-        assertThat(topology.getQuorumRule()).hasToString(quorumRule);
+        assertThat(topology.getQuorum()).hasToString(quorum);
     }
 
     @Test
@@ -79,7 +79,6 @@ class TopologyTest {
                             .flatMap(id -> topology.listCommitteeOperators(id).stream())
                             .distinct())
                     .hasSize(operators);
-            assertThat(topology.listSpareOperators()).isEmpty();
         }
     }
 
@@ -91,17 +90,6 @@ class TopologyTest {
                 .hasMessageContaining("committee_size must be in [1, 31]");
         assertThatThrownBy(() -> parseTopology("{\"operators\": 0}"))
                 .hasMessageContaining("operators must be at least 1");
-    }
-
-    @Test
-    void listsTheOperatorsThatTooFewStatedCommitteesOmit() {
-        assertThat(Topology.builder()
-                        .operators(9)
-                        .committeeSize(7)
-                        .committees(1)
-                        .build()
-                        .listSpareOperators())
-                .containsExactly(7, 8);
     }
 
     @Test

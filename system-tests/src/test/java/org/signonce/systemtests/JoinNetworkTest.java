@@ -43,6 +43,8 @@ class JoinNetworkTest {
                 .isEqualTo(ExitCode.REFUSED);
 
         CLUSTER.runCommand("operator", "register", publicFile).requireSuccess();
+        assertThat(CLUSTER.runCommand(registerCommittee).stderr()).contains("acme has 0");
+        postBondFromTreasury("acme", operatorDirectory);
         CLUSTER.runCommand(registerCommittee).requireSuccess();
         CLUSTER.runCommand("committee", "retire", 0).requireSuccess();
 
@@ -61,6 +63,15 @@ class JoinNetworkTest {
                         .parseStdout()
                         .get("shards"))
                 .hasSize(4);
+    }
+
+    /** Runs in the operator's own cluster directory, which has no issuer key. */
+    private static void postBondFromTreasury(String name, Path operatorDirectory) {
+        Path treasury = operatorDirectory.resolve("treasury");
+        runCommand("wallet", "create", "--wallet", treasury, "--network", CLUSTER.getDeployment().getNetworkFile()).requireSuccess();
+        Path keyFile = treasury.resolve(Wallet.KEY_FILE_NAME);
+        CLUSTER.issueFunds(Wallet.readKey(keyFile).getPublicKey(), 1_000_000);
+        runCommand("bond", "post", name, "--payer-key", keyFile, "--cluster", operatorDirectory).requireSuccess();
     }
 
     private static Path startOperator(String name) throws Exception {

@@ -111,6 +111,27 @@ class NodeFilesTest {
         assertThat(configFile).exists();
     }
 
+    @Test
+    void generatePrintsWhatTheCommitteesTolerateAndWhichOperatorsTheyOmit() throws IOException {
+        CommandResult result = generateFromTopology("{\"operators\": 8, \"committee_size\": 7, \"committees\": 1}");
+
+        assertThat(result.requireSuccess().stderr())
+                .contains("5-of-7: a double spend needs 3 colluding operators, and payments continue with 2 down")
+                .contains("In no genesis committee: operator-7\n");
+    }
+
+    @Test
+    void generateRefusesAnUnsafeDefaultAndAMisspelledSetting() throws IOException {
+        assertRefused(generateFromTopology("{\"operators\": 2}"), "no threshold is safe");
+        assertRefused(generateFromTopology("{\"settings\": {\"ledger\": {\"min_bond\": 5}}}"), "unknown key \"min_bond\"");
+        assertThat(directory.resolve("second")).doesNotExist();
+    }
+
+    private CommandResult generateFromTopology(String topology) throws IOException {
+        Path topologyFile = Files.writeString(directory.resolve("second.json"), topology);
+        return runCommand("cluster", "generate", "--cluster", directory.resolve("second"), "--hosts", directory.resolve("hosts"), "--topology", topologyFile);
+    }
+
     private static void assertRefused(CommandResult result, String expectedMessage) {
         assertThat(result.exitCode()).as(result.toString()).isEqualTo(ExitCode.USAGE);
         assertThat(result.stderr()).contains(expectedMessage).doesNotContain("\tat ");

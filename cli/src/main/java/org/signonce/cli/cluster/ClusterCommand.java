@@ -1,5 +1,8 @@
 package org.signonce.cli.cluster;
 
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.protocol.Committee;
+import org.signonce.cluster.CommitteeQuorum;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,7 +68,7 @@ public final class ClusterCommand {
             cluster.startAll(output::printProgress);
             String consoleUrl = new ConsoleProcess(deployment).startIfStopped();
             int exitCode = printNodes(cluster, output);
-            printCommittees(deployment.topology(), output);
+            printCommittees(deployment.readNetworkDirectory(), output);
             output.printProgress("Console: " + consoleUrl);
             if (foreground) {
                 output.printProgress("Press Ctrl-C to stop the cluster.");
@@ -162,20 +165,21 @@ public final class ClusterCommand {
         var table = new TextTable("NODE", "HOST", "PORT");
         nodes.forEach(node -> table.addRow(node.name(), node.host(), node.port()));
         output.printResult(Map.of("directory", deployment.directory(), "nodes", nodes), table.toString());
-        printCommittees(topology, output);
+        printCommittees(deployment.readNetworkDirectory(), output);
     }
 
-    private static void printCommittees(Topology topology, Output output) {
-        String subject = topology.committees() == 1
+    private static void printCommittees(NetworkDirectory network, Output output) {
+        List<Committee> committees = network.committees();
+        String subject = committees.size() == 1
                 ? "The genesis committee is "
-                : "Each of the %d genesis committees is ".formatted(topology.committees());
-        output.printProgress(subject + topology.getQuorumRule().describeTolerance() + ".");
-        List<String> spareOperators = topology.listSpareOperators().stream()
-                .map(index -> NodeLayout.getOrganization(Role.GUARANTOR, index))
+                : "Each of the %d genesis committees is ".formatted(committees.size());
+        output.printProgress(subject + CommitteeQuorum.of(committees.getFirst()).describeTolerance() + ".");
+        List<String> spareOperators = network.operators().stream()
+                .filter(operator -> committees.stream().noneMatch(committee -> committee.operators().contains(operator.key())))
+                .map(NetworkDirectory.Operator::organization)
                 .toList();
         if (!spareOperators.isEmpty()) {
-            output.printProgress("In no committee, because of committees=%d: %s"
-                    .formatted(topology.committees(), String.join(", ", spareOperators)));
+            output.printProgress("In no genesis committee: " + String.join(", ", spareOperators));
         }
     }
 

@@ -1,15 +1,22 @@
 package org.signonce.cli.cluster;
 
+import org.signonce.cluster.CommitteeStates;
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.CommandException;
+import org.signonce.cli.ExitCode;
 import org.signonce.cli.TextTable;
-import org.signonce.cluster.QuorumRule;
+import org.signonce.cluster.CommitteeQuorum;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
+import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
+import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeStatus;
 import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,53 +26,71 @@ import picocli.CommandLine.Parameters;
 /** {@code signonce committee}. */
 @Command(name = "committee", description = "List, register and retire committees on a running network.")
 public final class CommitteeCommand {
-    private record CommitteeRow(int id, int threshold, List<String> operators, boolean retired) {}
+    private static final String THRESHOLD_HELP =
+            "Votes in a certificate. Default: the smallest k with k >= 0.6 n and 2k - n >= 3.";
 
-    @Command(name = "list", description = "List the registered committees.")
+    private record CommitteeRow(
+            int id,
+            int threshold,
+            List<String> operators,
+            boolean retired,
+            String state,
+            int quorumOverlap,
+            int toleratedFailures) {}
+
+    @Command(name = "list", description = "List the registered committees. Only an active one takes new locks.")
     void listCommittees(@Mixin RegistryOptions options) throws IOException {
-        Registry registry = options.fetchRegistry();
-        Map<PublicKey, String> names = listOperatorNames(options, registry);
-        List<CommitteeRow> rows = registry.committees().stream()
-                .map(committee -> new CommitteeRow(
-                        committee.id(),
-                        committee.threshold(),
-                        committee.operators().stream()
-                                .map(key -> names.getOrDefault(key, key.toString()))
-                                .toList(),
-                        registry.retiredCommitteeIds().contains(committee.id())))
-                .toList();
-        var table = new TextTable("ID", "QUORUM", "STATE", "OPERATORS");
-        rows.forEach(row -> table.addRow(
-                row.id(),
-                row.threshold() + "-of-" + row.operators().size(),
-                row.retired() ? "retired" : "active",
-                String.join(" ", row.operators())));
-        options.output.printResult(Map.of("committees", rows), table.toString());
+        try (RegistryClient registry = options.connect()) {
+            List<Committee> committees = registry.fetchRegistry().committees();
+            Map<PublicKey, String> names = registry.fetchOperatorNames();
+            NetworkPolicy policy = registry.fetchPolicy();
+            List<CommitteeRow> rows = committees.stream()
+                    .map(committee -> createRow(committee, CommitteeStates.getState(policy, committee.id()), names))
+                    .toList();
+            var table = new TextTable("ID", "QUORUM", "STATE", "COLLUDERS NEEDED", "MAY BE DOWN", "OPERATORS");
+            rows.forEach(row -> table.addRow(
+                    row.id(),
+                    new CommitteeQuorum(row.threshold(), row.operators().size()),
+                    row.state(),
+                    row.quorumOverlap(),
+                    row.toleratedFailures(),
+                    String.join(" ", row.operators())));
+            options.output.printResult(Map.of("committees", rows), table.toString());
+        }
     }
 
-    @Command(name = "register", description = "Register a committee of registered operators, as the issuer.")
+    @Command(
+            name = "register",
+            description = {
+                "Register a committee of registered operators, as the issuer.",
+                "It must meet the floor on 2k - n, and each member the minimum bond; see 'policy show'."
+            })
     void registerCommittee(
             @Mixin RegistryOptions options,
             @Parameters(paramLabel = "ID", description = "An unused committee ID.") int committeeId,
             @Option(names = "--operators", paramLabel = "NAME", split = ",", required = true, description = "Members.")
                     List<String> operatorNames,
-            @Option(
-                            names = "--threshold",
-                            paramLabel = "K",
-                            description =
-                                    "Votes in a certificate. Default: the smallest k with k >= 0.6 n and 2k - n >= 3.")
-                    @Nullable
-                    Integer threshold)
+            @Option(names = "--threshold", paramLabel = "K", description = THRESHOLD_HELP) @Nullable Integer threshold)
             throws IOException {
-        QuorumRule rule = threshold == null
-                ? QuorumRule.createDefault(operatorNames.size())
-                : new QuorumRule(threshold, operatorNames.size());
-        Map<PublicKey, String> names = listOperatorNames(options, options.fetchRegistry());
-        List<PublicKey> keys =
-                operatorNames.stream().map(name -> findOperatorKey(names, name)).toList();
-        options.applyOperation(
-                new Operation.RegisterCommittee(new Committee(committeeId, keys, rule.threshold())),
-                "Registered committee %d, %s".formatted(committeeId, rule.describeTolerance()));
+        CommitteeQuorum quorum = threshold == null
+                ? CommitteeQuorum.createDefault(operatorNames.size())
+                : new CommitteeQuorum(threshold, operatorNames.size());
+        try (RegistryClient registry = options.connect()) {
+            Map<PublicKey, String> names = registry.fetchOperatorNames();
+            List<PublicKey> keys = operatorNames.stream()
+                    .map(name -> RegistryClient.findOperatorKey(names, name))
+                    .toList();
+            var committee = new Committee(committeeId, keys, quorum.threshold());
+            long height = registry.applyOperation(
+                    new Operation.RegisterCommittee(committee),
+                    options.readIssuerKey(),
+                    outcome -> outcome == Outcome.INVALID_TERMS
+                            ? describePolicyViolation(registry, committee, names)
+                            : RegistryClient.describeRefusal(outcome));
+            options.output.printResult(
+                    Map.of("height", height, "threshold", quorum.threshold()),
+                    "Registered committee %d, %s".formatted(committeeId, quorum.describeTolerance()));
+        }
     }
 
     @Command(
@@ -78,20 +103,39 @@ public final class CommitteeCommand {
         options.applyOperation(new Operation.RetireCommittee(committeeId), "Retired committee " + committeeId);
     }
 
-    private static Map<PublicKey, String> listOperatorNames(RegistryOptions options, Registry registry)
-            throws IOException {
-        Map<PublicKey, String> names = new LinkedHashMap<>();
-        options.readNetwork().operators().forEach(operator -> names.put(operator.key(), operator.organization()));
-        registry.joinedOperators().forEach(operator -> names.put(operator.key(), operator.organization()));
-        return names;
+    private static CommitteeRow createRow(Committee committee, CommitteeState state, Map<PublicKey, String> names) {
+        CommitteeQuorum quorum = CommitteeQuorum.of(committee);
+        return new CommitteeRow(
+                committee.id(),
+                committee.threshold(),
+                committee.operators().stream().map(key -> names.getOrDefault(key, key.toString())).toList(),
+                state == CommitteeState.RETIRED,
+                CommitteeStates.getName(state),
+                quorum.getQuorumOverlap(),
+                quorum.getToleratedFailures());
     }
 
-    private static PublicKey findOperatorKey(Map<PublicKey, String> names, String name) {
-        return names.entrySet().stream()
-                .filter(entry -> entry.getValue().equals(name))
-                .map(Map.Entry::getKey)
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "operator '%s' is not registered; the operators are %s".formatted(name, names.values())));
+    private static CommandException describePolicyViolation(
+            RegistryClient registry, Committee committee, Map<PublicKey, String> names) {
+        NetworkPolicy policy = registry.fetchPolicy();
+        if (committee.getQuorumOverlap() < policy.minQuorumOverlap()) {
+            return new CommandException(
+                    ExitCode.REFUSED,
+                    "below_floor",
+                    "a %s committee has 2k - n = %d, below the network's floor of %d; add operators or raise --threshold"
+                            .formatted(CommitteeQuorum.of(committee), committee.getQuorumOverlap(), policy.minQuorumOverlap()));
+        }
+        String shortfalls = committee.operators().stream()
+                .map(key -> Map.entry(names.getOrDefault(key, key.toString()), registry.fetchBond(key).status().amount()))
+                .filter(bond -> bond.getValue() < policy.minBond())
+                .map(bond -> "%s has %d".formatted(bond.getKey(), bond.getValue()))
+                .collect(Collectors.joining(", "));
+        return shortfalls.isEmpty()
+                ? RegistryClient.describeRefusal(Outcome.INVALID_TERMS)
+                : new CommandException(
+                        ExitCode.REFUSED,
+                        "underbonded",
+                        "each member needs a bond of at least %d, but %s; run 'signonce bond post'"
+                                .formatted(policy.minBond(), shortfalls));
     }
 }

@@ -1,5 +1,6 @@
 package org.signonce.cli.demo;
 
+import org.signonce.cluster.CommitteeQuorum;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,13 +93,14 @@ final class DemoScript {
     private void fundWallets(Ledger ledger, List<Wallet> wallets) {
         narrator.accept(
                 "\n1. Alice and Mallory each lock %s under a committee".formatted(formatAmount(FUNDING_AMOUNT)));
-        narrator.accept("   " + deployment.topology().getQuorumRule().describeTolerance());
         for (Wallet wallet : wallets) {
             ledger.apply(new Operation.Issue(wallet.getPublicKey(), FUNDING_AMOUNT), deployment.readIssuerKey());
             wallet.fund(FUNDING_AMOUNT);
         }
         wallets.forEach(wallet -> wallet.awaitPendingFunds(confirmationTimeout));
         narrator.accept("   both locks are confirmed");
+        network.findCommittee(wallets.getFirst().getBalance().locks().getFirst().committeeId())
+                .ifPresent(committee -> narrator.accept("   the committee is " + CommitteeQuorum.of(committee).describeTolerance()));
     }
 
     private Payment payFare(Wallet wallet, Terminal gate) {

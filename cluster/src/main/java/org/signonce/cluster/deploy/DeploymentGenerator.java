@@ -82,6 +82,8 @@ public final class DeploymentGenerator {
                 node -> deployment.getOrganization(node.organization()).generateKeys(node.organization(), node.role()));
         Json.write(deployment.getNetworkFile(), createNetworkDirectory(firstNodes));
         writeNodeDirectories();
+        // A misspelled setting, such as that of the genesis bond, must fail here and not on the hosts.
+        applyInParallel(firstNodes, node -> NodeContext.load(deployment.getConfigFile(node)).validateFiles());
     }
 
     void writeNodeDirectories() throws IOException {

@@ -87,7 +87,7 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
     }
 
     /** Throws if a section of the configuration or a key file is invalid. */
-    void validateFiles() {
+    public void validateFiles() {
         readControllerConfig();
         Object _ = switch (config.role()) {
             case GUARANTOR -> readSettings(GuarantorConfig.DEFAULTS, GuarantorConfig.class);

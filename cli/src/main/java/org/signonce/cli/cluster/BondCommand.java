@@ -1,0 +1,143 @@
+package org.signonce.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cli.CommandException;
+import org.signonce.cli.ExitCode;
+import org.signonce.cluster.KeyFiles;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallFailedException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code signonce bond}. */
+@Command(name = "bond", description = "Post, show and release the bonds from which claims against operators are paid.")
+public final class BondCommand {
+    private static final String OPERATOR_HELP = "The name of a registered operator.";
+
+    /** The amount and the account of {@code bond post}. */
+    static final class PostOptions {
+        @Option(names = "--amount", paramLabel = "N", description = "The amount to add. Default: what is missing to the minimum bond.")
+        private @Nullable Long amount;
+
+        @Option(names = "--payer-key", paramLabel = "FILE", description = "The key of the paying account, to which the bond returns. Default with --issue: the issuer's.")
+        private @Nullable Path payerKeyFile;
+
+        @Option(names = "--issue", description = "First issue the amount to the paying account, as the issuer.")
+        private boolean issuesAmount;
+
+        @Option(names = "--nonce", paramLabel = "N", description = "Commands with the same nonce, payer and amount post once. Default: random.")
+        private long nonce = new SecureRandom().nextLong(Long.MAX_VALUE);
+    }
+
+    @Command(name = "show", description = "Print bonds, their claims and payers, and when they can be released.")
+    void showBonds(
+            @Mixin RegistryOptions options,
+            @Parameters(paramLabel = "OPERATOR", arity = "0..*", description = "Names. Default: every operator.")
+                    @Nullable List<String> operatorNames)
+            throws IOException {
+        try (RegistryClient registry = options.connect()) {
+            Map<PublicKey, String> names = registry.fetchOperatorNames();
+            List<BondView> bonds = (operatorNames == null ? names.values() : operatorNames)
+                    .stream()
+                    .map(name -> BondView.fetch(registry, name, RegistryClient.findOperatorKey(names, name)))
+                    .toList();
+            options.output.printResult(Map.of("bonds", bonds), BondView.formatTable(bonds));
+        }
+    }
+
+    @Command(name = "post", description = "Add to an operator's bond from any ledger account.")
+    void postBond(
+            @Mixin RegistryOptions options,
+            @Parameters(paramLabel = "OPERATOR", description = OPERATOR_HELP) String operatorName,
+            @Mixin PostOptions post)
+            throws IOException {
+        if (post.payerKeyFile == null && !post.issuesAmount) {
+            throw new IllegalArgumentException("pass --payer-key, or --issue to pay with new money as the issuer");
+        }
+        SigningKey payerKey = post.payerKeyFile != null ? KeyFiles.readSigningKey(post.payerKeyFile) : options.readIssuerKey();
+        try (RegistryClient registry = options.connect()) {
+            PublicKey operator = RegistryClient.findOperatorKey(registry.fetchOperatorNames(), operatorName);
+            BondView bond = BondView.fetch(registry, operatorName, operator);
+            long amount = post.amount != null ? post.amount : Math.max(0, bond.minBond() - bond.amount());
+            if (post.amount != null || amount > 0) {
+                submitBond(registry, new Operation.PostBond(operator, amount), payerKey, post.issuesAmount ? options.readIssuerKey() : null, post.nonce);
+                bond = BondView.fetch(registry, operatorName, operator);
+            }
+            options.output.printResult(
+                    Map.of("posted_amount", amount, "payer", payerKey.getPublicKey(), "bond", bond),
+                    "Posted %d. The bond of %s is %d, and the minimum is %d."
+                            .formatted(amount, operatorName, bond.amount(), bond.minBond()));
+        }
+    }
+
+    @Command(name = "release", description = "Return an operator's bond to the accounts that paid it, as the issuer.")
+    void releaseBond(
+            @Mixin RegistryOptions options,
+            @Parameters(paramLabel = "OPERATOR", description = OPERATOR_HELP) String operatorName)
+            throws IOException {
+        try (RegistryClient registry = options.connect()) {
+            // The earlier rules would pay the bond to the account of the voting key, which every node holds.
+            registry.fetchActivePolicy();
+            PublicKey operator = RegistryClient.findOperatorKey(registry.fetchOperatorNames(), operatorName);
+            BondView bond = BondView.fetch(registry, operatorName, operator);
+            long height = registry.applyOperation(
+                    new Operation.ReleaseBond(operator),
+                    options.readIssuerKey(),
+                    outcome -> outcome == Outcome.BOND_FROZEN
+                            ? RegistryClient.createRefusal(
+                                    outcome,
+                                    "the bond of %s can be released only %s".formatted(operatorName, bond.describeRelease()))
+                            : RegistryClient.describeRefusal(outcome));
+            options.output.printResult(
+                    Map.of("height", height, "released_amount", bond.amount(), "payers", bond.payers()),
+                    "Released %d from the bond of %s".formatted(bond.amount(), operatorName)
+                            + bond.payers().stream()
+                                    .map(payer -> "\n  %d to account %s".formatted(payer.amount(), payer.account()))
+                                    .collect(Collectors.joining()));
+        }
+    }
+
+    /** Issues the amount first if {@code issuerKey} is given. */
+    private static void submitBond(
+            RegistryClient registry, Operation.PostBond posting, SigningKey payerKey, @Nullable SigningKey issuerKey, long nonce) {
+        NetworkId networkId = registry.getNetwork().parameters().networkId();
+        PublicKey payer = payerKey.getPublicKey();
+        try {
+            if (issuerKey != null) {
+                registry.submitOperation(
+                        SignedOperation.sign(networkId, new Operation.Issue(payer, posting.amount()), nonce, issuerKey),
+                        RegistryClient::describeRefusal);
+            }
+            registry.awaitConfirmed(registry.submitOperation(
+                    SignedOperation.sign(networkId, posting, nonce, payerKey),
+                    outcome -> outcome == Outcome.INSUFFICIENT_FUNDS
+                            ? RegistryClient.createRefusal(
+                                    outcome,
+                                    "account %s has %d available, and the bond needs %d"
+                                            .formatted(payer, registry.fetchAccount(payer).getAvailableAmount(), posting.amount()))
+                            : RegistryClient.describeRefusal(outcome)));
+        } catch (CallFailedException exception) {
+            if (!exception.getCode().isRetryable()) {
+                throw exception;
+            }
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "outcome_unknown",
+                    "%s. The bond may be posted; repeat with '--amount %d --nonce %d' to post it exactly once"
+                            .formatted(exception.getMessage(), posting.amount(), nonce));
+        }
+    }
+}

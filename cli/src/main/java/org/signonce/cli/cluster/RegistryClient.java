@@ -1,0 +1,148 @@
+package org.signonce.cli.cluster;
+
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.signonce.cli.CommandException;
+import org.signonce.cli.ExitCode;
+import org.signonce.client.Ledger;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.BondDetails;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+
+/** One command's blocking access to the ledger's operators, committees, bonds and policy. */
+final class RegistryClient implements AutoCloseable {
+    private static final Duration CONFIRMATION_SLACK = Duration.ofMinutes(2);
+
+    /** The partition that decides registrations, so that a query sees what the next operation will. */
+    private static final int REGISTRY_PARTITION = 0;
+
+    /** The first version of the ledger's rules that has a policy and records the payers of bonds. */
+    private static final int POLICY_RULES_VERSION = 2;
+
+    private final NetworkDirectory network;
+    private final Consumer<String> progress;
+    private final ProductionEnvironment environment;
+    private final LedgerClient client;
+
+    RegistryClient(NetworkDirectory network, Consumer<String> progress) {
+        this.network = network;
+        this.progress = progress;
+        environment = ProductionEnvironment.builder("registry", network).build();
+        client = new LedgerClient(environment, network);
+    }
+
+    NetworkDirectory getNetwork() {
+        return network;
+    }
+
+    Registry fetchRegistry() {
+        return call(callback -> client.getRegistry(REGISTRY_PARTITION, callback));
+    }
+
+    NetworkPolicy fetchPolicy() {
+        return call(callback -> client.getPolicy(REGISTRY_PARTITION, callback));
+    }
+
+    /** Returns the policy, and refuses to continue on a network that has not activated it. */
+    NetworkPolicy fetchActivePolicy() {
+        NetworkPolicy policy = fetchPolicy();
+        if (policy.rulesVersion() < POLICY_RULES_VERSION) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "upgrade_required",
+                    "this needs ledger rules version %d, got %d; it starts a few batches after every ledger node is upgraded"
+                            .formatted(POLICY_RULES_VERSION, policy.rulesVersion()));
+        }
+        return policy;
+    }
+
+    long fetchSealedHeight() {
+        return this.<PartitionStatus>call(callback -> client.getStatus(REGISTRY_PARTITION, callback)).getSealedHeight();
+    }
+
+    BondDetails fetchBond(PublicKey operator) {
+        return call(callback -> client.getBondDetails(operator, callback));
+    }
+
+    AccountDetails fetchAccount(PublicKey account) {
+        return call(callback -> client.getAccountDetails(account, callback));
+    }
+
+    /** Returns the organization of each registered operator, the genesis operators first. */
+    Map<PublicKey, String> fetchOperatorNames() {
+        Map<PublicKey, String> names = new LinkedHashMap<>();
+        network.operators().forEach(operator -> names.put(operator.key(), operator.organization()));
+        fetchRegistry().joinedOperators().forEach(operator -> names.put(operator.key(), operator.organization()));
+        return names;
+    }
+
+    static PublicKey findOperatorKey(Map<PublicKey, String> names, String name) {
+        return names.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(name))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "operator '%s' is not registered; the operators are %s".formatted(name, names.values())));
+    }
+
+    /** Submits the operation and returns the height of its batch. {@code describeRefusal} explains a refusal. */
+    long submitOperation(SignedOperation operation, Function<Outcome, CommandException> describeRefusal) {
+        Decision decision = call(callback -> client.submitOperation(operation, callback));
+        if (decision.outcome().isRefusal()) {
+            throw describeRefusal.apply(decision.outcome());
+        }
+        return decision.height();
+    }
+
+    /** Signs and submits the operation, waits until its batch is confirmed, and returns that batch's height. */
+    long applyOperation(Operation operation, SigningKey signerKey, Function<Outcome, CommandException> describeRefusal) {
+        long height = submitOperation(
+                environment.callOnLoop(() -> client.signOperation(operation, signerKey)), describeRefusal);
+        awaitConfirmed(height);
+        return height;
+    }
+
+    void awaitConfirmed(long height) {
+        progress.accept("Waiting for batch %d to be confirmed".formatted(height));
+        try (Ledger ledger = Ledger.connect(network)) {
+            ledger.awaitConfirmed(height, CONFIRMATION_SLACK.plusMillis(network.parameters().getSettlementMarginMillis()));
+        }
+    }
+
+    /** Returns the error for a refusal that needs no explanation specific to its operation. */
+    static CommandException describeRefusal(Outcome outcome) {
+        return createRefusal(
+                outcome,
+                outcome == Outcome.UNAUTHORIZED
+                        ? "the key is not the issuer's; check --issuer-key"
+                        : "the ledger refused the operation: " + outcome.getExternalName());
+    }
+
+    static CommandException createRefusal(Outcome outcome, String message) {
+        return new CommandException(ExitCode.REFUSED, outcome.getExternalName(), message);
+    }
+
+    @Override
+    public void close() {
+        environment.close();
+    }
+
+    private <T> T call(Consumer<Consumer<CallResult<T>>> starter) {
+        return environment.await(starter).getOrThrow();
+    }
+}
