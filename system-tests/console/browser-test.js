@@ -47,11 +47,13 @@ async function checkHealthyCluster() {
   await waitForText("#evidence", "None.");
 }
 
+/** @param {string} id */
+async function findPayment(id) {
+  await page.getByLabel("Spend ID").fill(id);
+  await page.getByRole("button", { name: "Find" }).click();
+}
+
 async function checkPaymentPath() {
-  const findPayment = async (/** @type {string} */ id) => {
-    await page.getByLabel("Spend ID").fill(id);
-    await page.getByRole("button", { name: "Find" }).click();
-  };
   await findPayment(spendId);
   await waitForText("#path", new RegExp(`${spendId}.*Signed for 2\\.80.*Certificate settled.*5\\. Confirmed`));
   assert.ok((await page.locator("#path .badge.ok").count()) >= 3);
@@ -59,6 +61,24 @@ async function checkPaymentPath() {
   await waitForText("#search-status", "the spend is not in");
   await page.locator("#payments button", { hasNotText: spendId.slice(0, 8) }).first().click();
   assert.doesNotMatch(await page.locator("#path").innerText(), new RegExp(spendId));
+}
+
+/** The server's side of a claim is in EvidenceCommandTest, because a real claim would convict a quorum. */
+async function checkUnpaidPayments() {
+  /** @type {[object, RegExp][]} */
+  const cases = [
+    [{ lock_paid_amount: "80", outstanding_amount: "200" }, /locks 0\.80.*Unpaid claim 2\.00.*not paid in full/],
+    [{ reversed: true, refund_owed_amount: "280" }, /settled, reversed.*Refund owed 2\.80.*Confirmed as reversed/],
+  ];
+  for (const [changes, expectedText] of cases) {
+    await page.route("**/api/payments/*", async (route) => {
+      const payment = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...payment, settlement: { ...payment.settlement, ...changes } } });
+    });
+    await findPayment(spendId);
+    await waitForText("#path", expectedText);
+    await page.unrouteAll({ behavior: "wait" });
+  }
 }
 
 async function checkFaults() {
@@ -97,6 +117,7 @@ try {
   await checkHealthyCluster();
   console.log("opened");
   await checkPaymentPath();
+  await checkUnpaidPayments();
   await checkFaults();
   await checkMarkupStaysText();
   await checkDisconnection();

@@ -1,15 +1,15 @@
 package org.signonce.cli;
 
-import org.signonce.cli.cluster.BondCommand;
-import org.signonce.cli.cluster.PolicyCommand;
 import java.nio.file.Path;
 import org.signonce.cli.bench.BenchCommand;
 import org.signonce.cli.bench.CheckCommand;
+import org.signonce.cli.cluster.BondCommand;
 import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.CommitteeCommand;
 import org.signonce.cli.cluster.ConsoleCommand;
 import org.signonce.cli.cluster.NodeCommand;
 import org.signonce.cli.cluster.OperatorCommand;
+import org.signonce.cli.cluster.PolicyCommand;
 import org.signonce.cli.cluster.ProcessCommands;
 import org.signonce.cli.cluster.ShardCommand;
 import org.signonce.cli.demo.DemoCommand;
@@ -41,8 +41,8 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             OperatorCommand.class,
             CommitteeCommand.class,
- BondCommand.class,
- PolicyCommand.class,
+            BondCommand.class,
+            PolicyCommand.class,
             BenchCommand.class,
             CheckCommand.class,
             VersionCommand.class,

@@ -28,7 +28,8 @@ public record CommitteeQuorum(int threshold, int size) {
                                     + " operators, or state the threshold")
                             .formatted(size, SAFE_QUORUM_OVERLAP, SAFE_QUORUM_OVERLAP));
         }
-        return new CommitteeQuorum(Math.max(Math.ceilDiv(3 * size, 5), Math.ceilDiv(size + SAFE_QUORUM_OVERLAP, 2)), size);
+        return new CommitteeQuorum(
+                Math.max(Math.ceilDiv(3 * size, 5), Math.ceilDiv(size + SAFE_QUORUM_OVERLAP, 2)), size);
     }
 
     /** Returns the largest n, up to {@link Committee#MAX_SIZE}, whose default threshold is at most {@code threshold}. */

@@ -36,7 +36,9 @@ class BondCommandTest {
     @Test
     @Order(1)
     void newNetworkHasAFloorAndBondsFromTheIssuer() throws Exception {
-        waitUntil("the genesis bonds are booked", () -> showBond("operator-0").get("amount").asLong() == MIN_BOND);
+        waitUntil(
+                "the genesis bonds are booked",
+                () -> showBond("operator-0").get("amount").asLong() == MIN_BOND);
         JsonNode policy = runJsonCommand("policy", "show");
         assertThat(policy.get("min_quorum_overlap").asInt()).isEqualTo(3);
         assertThat(policy.get("min_bond").asLong()).isEqualTo(MIN_BOND);
@@ -45,9 +47,11 @@ class BondCommandTest {
         assertThat(CLUSTER.runCommand("bond", "show").requireSuccess().stdout())
                 .containsPattern("operator-2 +1000000 +sufficient +0 +0 +after the retirement of committees \\[0]");
 
-        assertRefused("below_floor", "floor of 3", "committee", "register", 1, "--operators", "operator-3", "--threshold", 1);
+        assertRefused(
+                "below_floor", "floor of 3", "committee", "register", 1, "--operators", "operator-3", "--threshold", 1);
         assertRefused("bond_frozen", "retirement of committees [0]", "bond", "release", "operator-0");
-        assertThat(CLUSTER.runCommand("committee", "register", 1, "--operators", "operator-3").stderr())
+        assertThat(CLUSTER.runCommand("committee", "register", 1, "--operators", "operator-3")
+                        .stderr())
                 .contains("no threshold is safe");
     }
 
@@ -70,7 +74,8 @@ class BondCommandTest {
 
         assertThat(getBalance(treasury)).isEqualTo(2_000);
         assertThat(getBalance(CLUSTER.getNetwork().parameters().issuerKey())).isEqualTo(MIN_BOND);
-        assertThat(getBalance(CLUSTER.getDeployment().readOperatorKey(3).getPublicKey())).isZero();
+        assertThat(getBalance(CLUSTER.getDeployment().readOperatorKey(3).getPublicKey()))
+                .isZero();
         assertThat(showBond("operator-3").get("amount").asLong()).isZero();
     }
 
@@ -79,18 +84,24 @@ class BondCommandTest {
     void committeeNeedsBondsAndClosesWhileItIsBelowThePolicy() {
         Object[] register = {"committee", "register", 1, "--operators", "operator-0,operator-1,operator-2,operator-3"};
         assertRefused("underbonded", "operator-3 has 0", register);
-        assertThat(runJsonCommand("bond", "post", "operator-3", "--issue").get("posted_amount").asLong()).isEqualTo(MIN_BOND);
+        assertThat(runJsonCommand("bond", "post", "operator-3", "--issue")
+                        .get("posted_amount")
+                        .asLong())
+                .isEqualTo(MIN_BOND);
         assertThat(CLUSTER.runCommand(register).requireSuccess().stdout()).contains("4-of-4: a double spend needs 4");
 
         assertThat(CLUSTER.runCommand("policy", "raise-floor", 5).stderr()).contains("no active committee meets");
         CLUSTER.runCommand("policy", "raise-floor", 4).requireSuccess();
         assertThat(CLUSTER.runCommand("policy", "raise-floor", 3).exitCode()).isEqualTo(ExitCode.USAGE);
-        assertThat(CLUSTER.runCommand("policy", "set-min-bond", MIN_BOND + 1).exitCode()).isEqualTo(ExitCode.USAGE);
+        assertThat(CLUSTER.runCommand("policy", "set-min-bond", MIN_BOND + 1).exitCode())
+                .isEqualTo(ExitCode.USAGE);
         CLUSTER.runCommand("policy", "set-min-bond", MIN_BOND + 1, "--force").requireSuccess();
-        assertThat(runJsonCommand("committee", "list").findValuesAsText("state")).containsExactly("below_floor", "underbonded");
+        assertThat(runJsonCommand("committee", "list").findValuesAsText("state"))
+                .containsExactly("below_floor", "underbonded");
 
         CLUSTER.runCommand("policy", "set-min-bond", MIN_BOND).requireSuccess();
-        assertThat(runJsonCommand("committee", "list").findValuesAsText("state")).containsExactly("below_floor", "active");
+        assertThat(runJsonCommand("committee", "list").findValuesAsText("state"))
+                .containsExactly("below_floor", "active");
     }
 
     @Test
@@ -99,7 +110,9 @@ class BondCommandTest {
         CLUSTER.runCommand("committee", "retire", 1).requireSuccess();
         long releasableHeight = showBond("operator-3").get("releasable_height").asLong();
 
-        waitUntil("the liability has ended", () -> showBond("operator-3").get("releasable").asBoolean());
+        waitUntil(
+                "the liability has ended",
+                () -> showBond("operator-3").get("releasable").asBoolean());
 
         JsonNode result = runJsonCommand("bond", "release", "operator-3");
         assertThat(result.get("height").asLong()).isGreaterThanOrEqualTo(releasableHeight);
@@ -123,7 +136,9 @@ class BondCommandTest {
     }
 
     private static JsonNode runJsonCommand(Object... arguments) {
-        return CLUSTER.runCommand(append(arguments, "--output", "json")).requireSuccess().parseStdout();
+        return CLUSTER.runCommand(append(arguments, "--output", "json"))
+                .requireSuccess()
+                .parseStdout();
     }
 
     private static Object[] append(Object[] arguments, Object... moreArguments) {

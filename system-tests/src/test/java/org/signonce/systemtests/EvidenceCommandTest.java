@@ -5,6 +5,10 @@ import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.CommandResult.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -14,18 +18,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.ExitCode;
 import org.signonce.client.Terminal;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.cluster.console.ConsoleServer;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.config.Json;
 import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
 
 class EvidenceCommandTest {
     @RegisterExtension
@@ -55,6 +65,7 @@ class EvidenceCommandTest {
         ClusterExtension.waitUntil(
                 "three operators are convicted",
                 () -> listEvidence(cluster).parseStdout().get("entries").size() >= 3);
+        assertClaimIsShown(conflicting);
         Path file = Files.writeString(
                 cluster.resolve("evidence.json"), listEvidence(cluster).stdout());
         CLUSTER.getCluster().killNodes(CLUSTER.getDeployment().nodes());
@@ -68,6 +79,35 @@ class EvidenceCommandTest {
                 .allMatch(name -> name.startsWith("operator-"));
         runCommand("evidence", "verify", file).requireSuccess();
         assertForgeriesRejected(verified.at("/entries/0/evidence").asText(), conflicting, network);
+    }
+
+    /** The certificate has 100 coins that the real payment did not spend, and 280 that it did. */
+    private static void assertClaimIsShown(Certificate certificate) throws Exception {
+        ProductionEnvironment submitter = CLUSTER.closeAfterTest(
+                ProductionEnvironment.builder("submitter", CLUSTER.getNetwork()).build());
+        submitter
+                .<CallResult<List<Decision>>>await(callback -> new LedgerClient(submitter, CLUSTER.getNetwork())
+                        .submitCertificates(List.of(certificate), callback))
+                .getOrThrow();
+        CLUSTER.getLedger().awaitConfirmed(certificate.spend(), ClusterExtension.TIMEOUT);
+
+        assertThat(CLUSTER.runCommand("bond", "show").requireSuccess().stdout())
+                .containsPattern("1000000 +frozen +280 +0");
+        try (var console = new ConsoleServer(CLUSTER.getDeployment());
+                HttpClient client = HttpClient.newHttpClient()) {
+            URI url = URI.create(console.getUrl());
+            HttpRequest request = HttpRequest.newBuilder(
+                            url.resolve("/api/payments/" + certificate.spend().id()))
+                    .header("Authorization", "Bearer " + url.getFragment().substring("token=".length()))
+                    .build();
+            JsonNode payment = Json.parse(
+                    "payment",
+                    client.send(request, HttpResponse.BodyHandlers.ofString()).body(),
+                    JsonNode.class);
+            assertThat(payment.get("outcome").asText()).isEqualTo("claimed");
+            assertThat(payment.at("/settlement/lock_paid_amount").asText()).isEqualTo("100");
+            assertThat(payment.at("/settlement/outstanding_amount").asText()).isEqualTo("280");
+        }
     }
 
     private static void assertForgeriesRejected(String validHex, Certificate certificate, Path network)
@@ -89,7 +129,12 @@ class EvidenceCommandTest {
     private static Certificate certifyConflict(Spend paid, SigningKey owner) {
         NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
         Spend spend = new Spend(
-                networkId, paid.owner(), paid.committeeId(), paid.inputs(), paid.payee(), new PaymentId(1, 2, 3));
+                networkId,
+                paid.owner(),
+                paid.committeeId(),
+                List.of(new Input(paid.inputs().getFirst().lockId(), 0, 380)),
+                paid.payee(),
+                new PaymentId(1, 2, 3));
         return new Certificate(
                 spend.sign(owner),
                 IntStream.range(0, 5)

@@ -68,10 +68,18 @@ class JoinNetworkTest {
     /** Runs in the operator's own cluster directory, which has no issuer key. */
     private static void postBondFromTreasury(String name, Path operatorDirectory) {
         Path treasury = operatorDirectory.resolve("treasury");
-        runCommand("wallet", "create", "--wallet", treasury, "--network", CLUSTER.getDeployment().getNetworkFile()).requireSuccess();
+        runCommand(
+                        "wallet",
+                        "create",
+                        "--wallet",
+                        treasury,
+                        "--network",
+                        CLUSTER.getDeployment().getNetworkFile())
+                .requireSuccess();
         Path keyFile = treasury.resolve(Wallet.KEY_FILE_NAME);
         CLUSTER.issueFunds(Wallet.readKey(keyFile).getPublicKey(), 1_000_000);
-        runCommand("bond", "post", name, "--payer-key", keyFile, "--cluster", operatorDirectory).requireSuccess();
+        runCommand("bond", "post", name, "--payer-key", keyFile, "--cluster", operatorDirectory)
+                .requireSuccess();
     }
 
     private static Path startOperator(String name) throws Exception {

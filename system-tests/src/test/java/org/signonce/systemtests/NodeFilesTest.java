@@ -123,13 +123,22 @@ class NodeFilesTest {
     @Test
     void generateRefusesAnUnsafeDefaultAndAMisspelledSetting() throws IOException {
         assertRefused(generateFromTopology("{\"operators\": 2}"), "no threshold is safe");
-        assertRefused(generateFromTopology("{\"settings\": {\"ledger\": {\"min_bond\": 5}}}"), "unknown key \"min_bond\"");
+        assertRefused(
+                generateFromTopology("{\"settings\": {\"ledger\": {\"min_bond\": 5}}}"), "unknown key \"min_bond\"");
         assertThat(directory.resolve("second")).doesNotExist();
     }
 
     private CommandResult generateFromTopology(String topology) throws IOException {
         Path topologyFile = Files.writeString(directory.resolve("second.json"), topology);
-        return runCommand("cluster", "generate", "--cluster", directory.resolve("second"), "--hosts", directory.resolve("hosts"), "--topology", topologyFile);
+        return runCommand(
+                "cluster",
+                "generate",
+                "--cluster",
+                directory.resolve("second"),
+                "--hosts",
+                directory.resolve("hosts"),
+                "--topology",
+                topologyFile);
     }
 
     private static void assertRefused(CommandResult result, String expectedMessage) {

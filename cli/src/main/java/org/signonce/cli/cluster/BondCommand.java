@@ -29,16 +29,26 @@ public final class BondCommand {
 
     /** The amount and the account of {@code bond post}. */
     static final class PostOptions {
-        @Option(names = "--amount", paramLabel = "N", description = "The amount to add. Default: what is missing to the minimum bond.")
+        @Option(
+                names = "--amount",
+                paramLabel = "N",
+                description = "The amount to add. Default: what is missing to the minimum bond.")
         private @Nullable Long amount;
 
-        @Option(names = "--payer-key", paramLabel = "FILE", description = "The key of the paying account, to which the bond returns. Default with --issue: the issuer's.")
+        @Option(
+                names = "--payer-key",
+                paramLabel = "FILE",
+                description =
+                        "The key of the paying account, to which the bond returns. Default with --issue: the issuer's.")
         private @Nullable Path payerKeyFile;
 
         @Option(names = "--issue", description = "First issue the amount to the paying account, as the issuer.")
         private boolean issuesAmount;
 
-        @Option(names = "--nonce", paramLabel = "N", description = "Commands with the same nonce, payer and amount post once. Default: random.")
+        @Option(
+                names = "--nonce",
+                paramLabel = "N",
+                description = "Commands with the same nonce, payer and amount post once. Default: random.")
         private long nonce = new SecureRandom().nextLong(Long.MAX_VALUE);
     }
 
@@ -46,14 +56,15 @@ public final class BondCommand {
     void showBonds(
             @Mixin RegistryOptions options,
             @Parameters(paramLabel = "OPERATOR", arity = "0..*", description = "Names. Default: every operator.")
-                    @Nullable List<String> operatorNames)
+                    @Nullable
+                    List<String> operatorNames)
             throws IOException {
         try (RegistryClient registry = options.connect()) {
             Map<PublicKey, String> names = registry.fetchOperatorNames();
             List<BondView> bonds = (operatorNames == null ? names.values() : operatorNames)
                     .stream()
-                    .map(name -> BondView.fetch(registry, name, RegistryClient.findOperatorKey(names, name)))
-                    .toList();
+                            .map(name -> BondView.fetch(registry, name, RegistryClient.findOperatorKey(names, name)))
+                            .toList();
             options.output.printResult(Map.of("bonds", bonds), BondView.formatTable(bonds));
         }
     }
@@ -67,13 +78,19 @@ public final class BondCommand {
         if (post.payerKeyFile == null && !post.issuesAmount) {
             throw new IllegalArgumentException("pass --payer-key, or --issue to pay with new money as the issuer");
         }
-        SigningKey payerKey = post.payerKeyFile != null ? KeyFiles.readSigningKey(post.payerKeyFile) : options.readIssuerKey();
+        SigningKey payerKey =
+                post.payerKeyFile != null ? KeyFiles.readSigningKey(post.payerKeyFile) : options.readIssuerKey();
         try (RegistryClient registry = options.connect()) {
             PublicKey operator = RegistryClient.findOperatorKey(registry.fetchOperatorNames(), operatorName);
             BondView bond = BondView.fetch(registry, operatorName, operator);
             long amount = post.amount != null ? post.amount : Math.max(0, bond.minBond() - bond.amount());
             if (post.amount != null || amount > 0) {
-                submitBond(registry, new Operation.PostBond(operator, amount), payerKey, post.issuesAmount ? options.readIssuerKey() : null, post.nonce);
+                submitBond(
+                        registry,
+                        new Operation.PostBond(operator, amount),
+                        payerKey,
+                        post.issuesAmount ? options.readIssuerKey() : null,
+                        post.nonce);
                 bond = BondView.fetch(registry, operatorName, operator);
             }
             options.output.printResult(
@@ -99,7 +116,8 @@ public final class BondCommand {
                     outcome -> outcome == Outcome.BOND_FROZEN
                             ? RegistryClient.createRefusal(
                                     outcome,
-                                    "the bond of %s can be released only %s".formatted(operatorName, bond.describeRelease()))
+                                    "the bond of %s can be released only %s"
+                                            .formatted(operatorName, bond.describeRelease()))
                             : RegistryClient.describeRefusal(outcome));
             options.output.printResult(
                     Map.of("height", height, "released_amount", bond.amount(), "payers", bond.payers()),
@@ -112,7 +130,11 @@ public final class BondCommand {
 
     /** Issues the amount first if {@code issuerKey} is given. */
     private static void submitBond(
-            RegistryClient registry, Operation.PostBond posting, SigningKey payerKey, @Nullable SigningKey issuerKey, long nonce) {
+            RegistryClient registry,
+            Operation.PostBond posting,
+            SigningKey payerKey,
+            @Nullable SigningKey issuerKey,
+            long nonce) {
         NetworkId networkId = registry.getNetwork().parameters().networkId();
         PublicKey payer = payerKey.getPublicKey();
         try {
@@ -127,7 +149,10 @@ public final class BondCommand {
                             ? RegistryClient.createRefusal(
                                     outcome,
                                     "account %s has %d available, and the bond needs %d"
-                                            .formatted(payer, registry.fetchAccount(payer).getAvailableAmount(), posting.amount()))
+                                            .formatted(
+                                                    payer,
+                                                    registry.fetchAccount(payer).getAvailableAmount(),
+                                                    posting.amount()))
                             : RegistryClient.describeRefusal(outcome)));
         } catch (CallFailedException exception) {
             if (!exception.getCode().isRetryable()) {

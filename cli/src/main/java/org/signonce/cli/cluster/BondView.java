@@ -60,7 +60,8 @@ record BondView(
                 height == 0 ? null : height,
                 height == 0
                         ? null
-                        : Instant.ofEpochMilli(registry.getNetwork().parameters().getBatchTimeMillis(height))
+                        : Instant.ofEpochMilli(
+                                        registry.getNetwork().parameters().getBatchTimeMillis(height))
                                 .truncatedTo(ChronoUnit.SECONDS)
                                 .toString());
     }
@@ -84,7 +85,13 @@ record BondView(
         var payerTable = new TextTable("OPERATOR", "RETURNS TO ACCOUNT", "AMOUNT");
         for (BondView bond : bonds) {
             String state = bond.frozen ? "frozen" : bond.amount < bond.minBond ? "below minimum" : "sufficient";
-            table.addRow(bond.operator, bond.amount, state, bond.pendingClaimAmount, bond.paidClaimAmount, bond.describeRelease());
+            table.addRow(
+                    bond.operator,
+                    bond.amount,
+                    state,
+                    bond.pendingClaimAmount,
+                    bond.paidClaimAmount,
+                    bond.describeRelease());
             bond.payers.forEach(payer -> payerTable.addRow(bond.operator, payer.account(), payer.amount()));
         }
         return bonds.stream().allMatch(bond -> bond.payers.isEmpty()) ? table.toString() : table + "\n" + payerTable;

@@ -1,8 +1,5 @@
 package org.signonce.cli.cluster;
 
-import org.signonce.runtime.directory.NetworkDirectory;
-import org.signonce.protocol.Committee;
-import org.signonce.cluster.CommitteeQuorum;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cli.ExitCode;
 import org.signonce.cli.Output;
 import org.signonce.cli.TextTable;
+import org.signonce.cluster.CommitteeQuorum;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.HostList;
 import org.signonce.cluster.NodeLayout;
@@ -22,7 +20,9 @@ import org.signonce.cluster.Topology;
 import org.signonce.cluster.deploy.DeploymentGenerator;
 import org.signonce.cluster.local.ConsoleProcess;
 import org.signonce.cluster.local.LocalCluster;
+import org.signonce.protocol.Committee;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.directory.NetworkDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -175,7 +175,8 @@ public final class ClusterCommand {
                 : "Each of the %d genesis committees is ".formatted(committees.size());
         output.printProgress(subject + CommitteeQuorum.of(committees.getFirst()).describeTolerance() + ".");
         List<String> spareOperators = network.operators().stream()
-                .filter(operator -> committees.stream().noneMatch(committee -> committee.operators().contains(operator.key())))
+                .filter(operator -> committees.stream()
+                        .noneMatch(committee -> committee.operators().contains(operator.key())))
                 .map(NetworkDirectory.Operator::organization)
                 .toList();
         if (!spareOperators.isEmpty()) {

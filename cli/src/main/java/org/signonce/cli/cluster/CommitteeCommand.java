@@ -1,9 +1,7 @@
 package org.signonce.cli.cluster;
 
-import org.signonce.cluster.CommitteeStates;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +9,10 @@ import org.signonce.cli.CommandException;
 import org.signonce.cli.ExitCode;
 import org.signonce.cli.TextTable;
 import org.signonce.cluster.CommitteeQuorum;
+import org.signonce.cluster.CommitteeStates;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
-import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
@@ -108,7 +106,9 @@ public final class CommitteeCommand {
         return new CommitteeRow(
                 committee.id(),
                 committee.threshold(),
-                committee.operators().stream().map(key -> names.getOrDefault(key, key.toString())).toList(),
+                committee.operators().stream()
+                        .map(key -> names.getOrDefault(key, key.toString()))
+                        .toList(),
                 state == CommitteeState.RETIRED,
                 CommitteeStates.getName(state),
                 quorum.getQuorumOverlap(),
@@ -123,10 +123,15 @@ public final class CommitteeCommand {
                     ExitCode.REFUSED,
                     "below_floor",
                     "a %s committee has 2k - n = %d, below the network's floor of %d; add operators or raise --threshold"
-                            .formatted(CommitteeQuorum.of(committee), committee.getQuorumOverlap(), policy.minQuorumOverlap()));
+                            .formatted(
+                                    CommitteeQuorum.of(committee),
+                                    committee.getQuorumOverlap(),
+                                    policy.minQuorumOverlap()));
         }
         String shortfalls = committee.operators().stream()
-                .map(key -> Map.entry(names.getOrDefault(key, key.toString()), registry.fetchBond(key).status().amount()))
+                .map(key -> Map.entry(
+                        names.getOrDefault(key, key.toString()),
+                        registry.fetchBond(key).status().amount()))
                 .filter(bond -> bond.getValue() < policy.minBond())
                 .map(bond -> "%s has %d".formatted(bond.getKey(), bond.getValue()))
                 .collect(Collectors.joining(", "));

@@ -74,7 +74,8 @@ public final class PolicyCommand {
                         registry,
                         policy,
                         committee -> committee.operators().stream()
-                                .allMatch(key -> registry.fetchBond(key).status().amount() >= amount));
+                                .allMatch(
+                                        key -> registry.fetchBond(key).status().amount() >= amount));
             }
             changePolicy(options, registry, operation);
         }

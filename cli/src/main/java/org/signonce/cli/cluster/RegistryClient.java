@@ -1,6 +1,5 @@
 package org.signonce.cli.cluster;
 
-import org.signonce.protocol.api.ledger.PartitionStatus;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,6 +15,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
@@ -72,7 +72,8 @@ final class RegistryClient implements AutoCloseable {
     }
 
     long fetchSealedHeight() {
-        return this.<PartitionStatus>call(callback -> client.getStatus(REGISTRY_PARTITION, callback)).getSealedHeight();
+        return this.<PartitionStatus>call(callback -> client.getStatus(REGISTRY_PARTITION, callback))
+                .getSealedHeight();
     }
 
     BondDetails fetchBond(PublicKey operator) {
@@ -110,7 +111,8 @@ final class RegistryClient implements AutoCloseable {
     }
 
     /** Signs and submits the operation, waits until its batch is confirmed, and returns that batch's height. */
-    long applyOperation(Operation operation, SigningKey signerKey, Function<Outcome, CommandException> describeRefusal) {
+    long applyOperation(
+            Operation operation, SigningKey signerKey, Function<Outcome, CommandException> describeRefusal) {
         long height = submitOperation(
                 environment.callOnLoop(() -> client.signOperation(operation, signerKey)), describeRefusal);
         awaitConfirmed(height);
@@ -120,7 +122,8 @@ final class RegistryClient implements AutoCloseable {
     void awaitConfirmed(long height) {
         progress.accept("Waiting for batch %d to be confirmed".formatted(height));
         try (Ledger ledger = Ledger.connect(network)) {
-            ledger.awaitConfirmed(height, CONFIRMATION_SLACK.plusMillis(network.parameters().getSettlementMarginMillis()));
+            ledger.awaitConfirmed(
+                    height, CONFIRMATION_SLACK.plusMillis(network.parameters().getSettlementMarginMillis()));
         }
     }
 

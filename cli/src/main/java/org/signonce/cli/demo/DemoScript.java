@@ -1,6 +1,5 @@
 package org.signonce.cli.demo;
 
-import org.signonce.cluster.CommitteeQuorum;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
+import org.signonce.cluster.CommitteeQuorum;
 import org.signonce.cluster.Deployment;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
@@ -100,7 +100,8 @@ final class DemoScript {
         wallets.forEach(wallet -> wallet.awaitPendingFunds(confirmationTimeout));
         narrator.accept("   both locks are confirmed");
         network.findCommittee(wallets.getFirst().getBalance().locks().getFirst().committeeId())
-                .ifPresent(committee -> narrator.accept("   the committee is " + CommitteeQuorum.of(committee).describeTolerance()));
+                .ifPresent(committee -> narrator.accept(
+                        "   the committee is " + CommitteeQuorum.of(committee).describeTolerance()));
     }
 
     private Payment payFare(Wallet wallet, Terminal gate) {

@@ -47,7 +47,7 @@ final class ClusterMonitor implements AutoCloseable {
     private final Path directory;
     private final NetworkDirectory network;
     private final ProductionEnvironment environment;
-    private final LedgerReader ledger;
+    private final LedgerMonitor ledger;
     private final Poller<Snapshot.LedgerView> ledgerPoller;
     private final Map<NodeSpec, Poller<Boolean>> nodePollers = new HashMap<>();
     private final Map<NodeSpec, Poller<GatewayActivity.Interval>> gatewayPollers = new HashMap<>();
@@ -65,7 +65,7 @@ final class ClusterMonitor implements AutoCloseable {
         directory = deployment.directory();
         network = deployment.readNetworkDirectory();
         environment = ProductionEnvironment.builder("console", network).build();
-        ledger = new LedgerReader(environment, network);
+        ledger = new LedgerMonitor(environment, network);
         ledgerPoller = new Poller<>(ledger::fetchState);
         environment.callOnLoop(() -> new WatchtowerClient(environment, network).subscribeToEvidence(this::addEvidence));
     }
@@ -176,7 +176,7 @@ final class ClusterMonitor implements AutoCloseable {
     private Snapshot.CommitteeView describeCommittee(Committee committee, Set<String> convicted) {
         return HealthRules.describeCommittee(
                 committee,
-                ledger.getRegistry().retiredCommitteeIds().contains(committee.id()),
+                ledger.getCommitteeState(committee.id()),
                 committee.operators().stream()
                         .map(ledger::getOperatorName)
                         .map(name -> HealthRules.describeMember(

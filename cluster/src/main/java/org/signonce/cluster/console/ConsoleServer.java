@@ -178,7 +178,7 @@ public final class ConsoleServer implements AutoCloseable {
                             404,
                             "not_found",
                             "the spend is not in the newest %d pages of sealed batches"
-                                    .formatted(LedgerReader.MAX_SEARCH_PAGES));
+                                    .formatted(LedgerMonitor.MAX_SEARCH_PAGES));
         } finally {
             searchPermit.release();
         }

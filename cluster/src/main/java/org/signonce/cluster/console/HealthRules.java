@@ -3,6 +3,7 @@ package org.signonce.cluster.console;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.CommitteeStates;
 import org.signonce.cluster.console.Snapshot.CommitteeView;
 import org.signonce.cluster.console.Snapshot.Health;
 import org.signonce.cluster.console.Snapshot.MemberView;
@@ -15,6 +16,7 @@ import org.signonce.guarantor.control.admin.OperatorStatus.Shard;
 import org.signonce.guarantor.control.admin.OperatorStatus.ShardState;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
 
 /** Derives the health of operators and committees from what their controllers report. */
 final class HealthRules {
@@ -61,7 +63,7 @@ final class HealthRules {
         return new KeyRange((long) committee.id() << Integer.SIZE, (committee.id() + 1L) << Integer.SIZE);
     }
 
-    static CommitteeView describeCommittee(Committee committee, boolean retired, List<MemberView> members) {
+    static CommitteeView describeCommittee(Committee committee, CommitteeState state, List<MemberView> members) {
         long signingCount = countMembers(members, Health.OK);
         Health health;
         if (signingCount >= committee.threshold()) {
@@ -71,7 +73,8 @@ final class HealthRules {
             boolean mayHaveQuorum = signingCount + countMembers(members, Health.UNKNOWN) >= committee.threshold();
             health = mayHaveQuorum ? Health.UNKNOWN : Health.FAILED;
         }
-        return new CommitteeView(committee.id(), committee.threshold(), signingCount, retired, health, members);
+        return new CommitteeView(
+                committee.id(), committee.threshold(), signingCount, CommitteeStates.getName(state), health, members);
     }
 
     private static long countMembers(List<MemberView> members, Health health) {

@@ -1,6 +1,7 @@
 package org.signonce.cluster.console;
 
 import java.util.List;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -21,10 +22,35 @@ record PaymentPath(
         List<VoteView> votes,
         int partition,
         String outcome,
+        Settlement settlement,
         long height,
         Hash batchHash) {
 
     record InputView(Hash lockId, String start, String end) {}
+
+    /** Where the amount had gone when batch {@code confirmedHeight} was the newest confirmed one. The amounts are those of {@link SpendDetails}. */
+    record Settlement(
+            long confirmedHeight,
+            boolean reversed,
+            String lockPaidAmount,
+            String bondPaidAmount,
+            String outstandingAmount,
+            String returnedAmount,
+            String refundedAmount,
+            String refundOwedAmount) {
+        static Settlement fromDetails(SpendDetails details) {
+            SpendDetails.Refunds refunds = details.refunds();
+            return new Settlement(
+                    details.status().confirmedHeight(),
+                    details.status().reversal() != null,
+                    Long.toString(details.lockPaidAmount()),
+                    Long.toString(details.bondPaidAmount()),
+                    Long.toString(details.outstandingAmount()),
+                    Long.toString(details.returnedAmount()),
+                    Long.toString(refunds.receivedAmount() + refunds.inTransitAmount()),
+                    Long.toString(refunds.owedAmount()));
+        }
+    }
 
     record VoteView(String operator, boolean voted) {}
 }

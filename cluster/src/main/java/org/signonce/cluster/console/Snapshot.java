@@ -46,7 +46,7 @@ record Snapshot(
     record MemberView(String name, Health health, String state) {}
 
     record CommitteeView(
-            int id, int threshold, long signingCount, boolean retired, Health health, List<MemberView> members) {}
+            int id, int threshold, long signingCount, String state, Health health, List<MemberView> members) {}
 
     /** {@code error} says why the controller did not answer; there are then no shards and no operations. */
     record OperatorView(

@@ -83,7 +83,9 @@ public final class DeploymentGenerator {
         Json.write(deployment.getNetworkFile(), createNetworkDirectory(firstNodes));
         writeNodeDirectories();
         // A misspelled setting, such as that of the genesis bond, must fail here and not on the hosts.
-        applyInParallel(firstNodes, node -> NodeContext.load(deployment.getConfigFile(node)).validateFiles());
+        applyInParallel(
+                firstNodes,
+                node -> NodeContext.load(deployment.getConfigFile(node)).validateFiles());
     }
 
     void writeNodeDirectories() throws IOException {

@@ -41,7 +41,7 @@ interface CommitteeView {
   id: number;
   threshold: number;
   signing_count: number;
-  retired: boolean;
+  state: "active" | "retired" | "below_floor" | "underbonded";
   health: Health;
   members: { name: string; health: Health; state: string }[];
 }
@@ -102,6 +102,16 @@ interface PaymentPath {
   votes: { operator: string; voted: boolean }[];
   partition: number;
   outcome: string;
+  settlement: {
+    confirmed_height: number;
+    reversed: boolean;
+    lock_paid_amount: string;
+    bond_paid_amount: string;
+    outstanding_amount: string;
+    returned_amount: string;
+    refunded_amount: string;
+    refund_owed_amount: string;
+  };
   height: number;
   batch_hash: string;
 }

@@ -121,14 +121,21 @@ function renderOperators({ operators, nodes }) {
   setContent("operators", createTable(headings, rows, "The cluster directory has no operator."));
 }
 
+const COMMITTEE_STATE_SUFFIXES = {
+  active: "",
+  retired: ", retired",
+  below_floor: ", below the floor: no new locks",
+  underbonded: ", underbonded: no new locks",
+};
+
 /** @param {CommitteeView[]} committees */
 function renderCommittees(committees) {
-  const groups = committees.map(({ id, threshold, members, retired, health, signing_count }) =>
+  const groups = committees.map(({ id, threshold, members, state, health, signing_count }) =>
     createElement(
       "div",
       "group",
       createChips(
-        `Committee ${id}, ${threshold}-of-${members.length}${retired ? ", retired" : ""}`,
+        `Committee ${id}, ${threshold}-of-${members.length}${COMMITTEE_STATE_SUFFIXES[state]}`,
         createBadge(health, `${signing_count} of ${members.length} signing`),
       ),
       createChips(...members.map((member) => createBadge(member.health, member.name, member.state))),

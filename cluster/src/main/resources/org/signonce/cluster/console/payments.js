@@ -64,6 +64,24 @@ function createStep(health, title, ...lines) {
 }
 
 /**
+ * Returns one line for each amount that is not zero.
+ *
+ * @param {PaymentPath["settlement"]} settlement
+ */
+function describeSettlement(settlement) {
+  return Object.entries({
+    "Paid by the locks": settlement.lock_paid_amount,
+    "Paid by bonds": settlement.bond_paid_amount,
+    "Unpaid claim": settlement.outstanding_amount,
+    "Returned to the owner": settlement.returned_amount,
+    Refunded: settlement.refunded_amount,
+    "Refund owed": settlement.refund_owed_amount,
+  })
+    .filter(([, amount]) => amount !== "0")
+    .map(([label, amount]) => [`${label} ${formatAmount(amount)}`]);
+}
+
+/**
  * @param {PaymentPath} payment
  * @param {number} confirmedHeight
  */
@@ -73,6 +91,9 @@ function createSteps(payment, confirmedHeight) {
     createBadge(voted ? "ok" : "unknown", operator, voted ? "in the certificate" : "not in the certificate"),
   );
   const isConfirmed = payment.height <= confirmedHeight;
+  const { reversed, lock_paid_amount, bond_paid_amount } = payment.settlement;
+  const isPaid = !reversed && BigInt(lock_paid_amount) + BigInt(bond_paid_amount) === BigInt(payment.amount);
+  const unpaidSuffix = reversed ? " as reversed" : ", not paid in full";
   return [
     createStep(
       "ok",
@@ -85,15 +106,19 @@ function createSteps(payment, confirmedHeight) {
     ),
     createStep("ok", `2. Voted by ${voteCount} of committee ${payment.committee_id}`, [createChips(...votes)]),
     createStep(
-      payment.outcome.startsWith("settled") ? "ok" : "degraded",
-      `3. Certificate ${payment.outcome.replaceAll("_", " ")}`,
+      isPaid ? "ok" : "degraded",
+      `3. Certificate ${payment.outcome.replaceAll("_", " ")}${payment.settlement.reversed ? ", reversed" : ""}`,
       [`Threshold ${payment.threshold} of ${payment.votes.length}`],
       [`Ledger partition ${payment.partition}`],
       ["Payee ", createShortHex(payment.payee)],
+      [`As of confirmed batch ${formatNumber(payment.settlement.confirmed_height)}:`],
+      ...describeSettlement(payment.settlement),
     ),
     createStep("ok", `4. Sealed in batch ${formatNumber(payment.height)}`, ["Hash ", createShortHex(payment.batch_hash)]),
-    createStep(isConfirmed ? "ok" : "unknown", isConfirmed ? "5. Confirmed" : "5. Awaiting confirmation", [
-      `The ledger has confirmed batch ${formatNumber(confirmedHeight)}`,
-    ]),
+    createStep(
+      isConfirmed ? (isPaid ? "ok" : "degraded") : "unknown",
+      isConfirmed ? `5. Confirmed${isPaid ? "" : unpaidSuffix}` : "5. Awaiting confirmation",
+      [`The ledger has confirmed batch ${formatNumber(confirmedHeight)}`],
+    ),
   ];
 }

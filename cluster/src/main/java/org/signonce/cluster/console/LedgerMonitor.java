@@ -9,13 +9,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.cluster.CommitteeStates;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
+import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -24,7 +28,7 @@ import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The console's blocking ledger queries. One thread at a time calls {@link #fetchState}; any calls the others. */
-final class LedgerReader {
+final class LedgerMonitor {
     /** The ledger has no index by spend ID, so a search reads at most this many export pages. */
     static final int MAX_SEARCH_PAGES = 256;
 
@@ -40,6 +44,7 @@ final class LedgerReader {
     private final NetworkDirectory network;
     private final LedgerClient client;
     private volatile Registry registry;
+    private volatile NetworkPolicy policy;
     private volatile List<PaymentPath> recentPayments = List.of();
     private volatile @Nullable Progress progress;
     private long sampledHeight;
@@ -47,11 +52,12 @@ final class LedgerReader {
     /** The heights last seen, and when the sealed height was first seen. */
     private record Progress(long sealedHeight, long confirmedHeight, long sealedNanos) {}
 
-    LedgerReader(ProductionEnvironment environment, NetworkDirectory network) {
+    LedgerMonitor(ProductionEnvironment environment, NetworkDirectory network) {
         this.environment = environment;
         this.network = network;
         client = new LedgerClient(environment, network, RETRY_TIMEOUT);
         registry = new Registry(network.committees(), List.of(), List.of(), List.of());
+        policy = NetworkPolicy.fromRegistry(registry);
     }
 
     /** Reads every partition's status and, after a new batch, the registry and a sample of the batch's payments. */
@@ -66,6 +72,7 @@ final class LedgerReader {
                         : System.nanoTime());
         if (sampledHeight < view.sealedHeight()) {
             registry = this.<Registry>call(client::getRegistry);
+            policy = this.<NetworkPolicy>call(client::getPolicy);
             sampledHeight = Math.max(sampledHeight, view.sealedHeight() - MAX_CATCH_UP_BATCHES);
             for (; sampledHeight < view.sealedHeight(); sampledHeight++) {
                 samplePayments(sampledHeight + 1);
@@ -88,6 +95,10 @@ final class LedgerReader {
 
     Registry getRegistry() {
         return registry;
+    }
+
+    CommitteeState getCommitteeState(int committeeId) {
+        return CommitteeStates.getState(policy, committeeId);
     }
 
     List<PaymentPath> getRecentPayments() {
@@ -187,6 +198,7 @@ final class LedgerReader {
                 .findFirst()
                 .orElseThrow();
         SealedBatch batch = call(callback -> client.getBatch(partition, height, callback));
+        SpendDetails details = call(callback -> client.getSpendDetails(spend, callback));
         return new PaymentPath(
                 spend.id(),
                 spend.owner(),
@@ -206,6 +218,7 @@ final class LedgerReader {
                         .toList(),
                 partition,
                 entry.outcome().getExternalName(),
+                PaymentPath.Settlement.fromDetails(details),
                 height,
                 batch.header().header().computeHash(network.parameters().networkId()));
     }
