@@ -1,7 +1,10 @@
 package org.signonce.checker;
 
 import java.util.List;
+import org.signonce.checker.ClaimChecker.ClaimState;
 import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
+import org.signonce.checker.wire.SpendFields;
 
 /** Checks P5, and what a gateway must refuse in order to keep it. It runs after {@link OverlapChecker}. */
 final class AcceptanceChecker {
@@ -23,6 +26,9 @@ final class AcceptanceChecker {
             if (history.acceptedTapCount > 0 && history.isClaim()) {
                 checkAcceptedClaim(history);
             }
+            if (history.outcome == SpendOutcome.CLAIMED && bucket.recordedOwners.contains(history.spend.owner())) {
+                checkClaimRank(history);
+            }
             if (history.hasSubmission()) {
                 checkSettledCoins(history);
                 checkFinalReversal(history);
@@ -39,6 +45,30 @@ final class AcceptanceChecker {
                     "accepted spend %s has outcome=%s, with fewer than 2k-n equivocators",
                     history.spend.id(),
                     history.outcome);
+        }
+    }
+
+    /** A claim has priority if a gateway accepted it for a merchant, and none if no gateway was shown it for one. */
+    private void checkClaimRank(SpendEvents history) {
+        SpendFields spend = history.spend;
+        ClaimState state = context.claims().findState(spend.id());
+        if (state == null || state.claim == null) {
+            return;
+        }
+        boolean paysMerchant = spend.payeeLockId() == null && !spend.payee().equals(spend.owner());
+        boolean isAccepted = paysMerchant && history.acceptedTapCount > 0;
+        findings.addCount("accepted_unpaid_value", isAccepted ? state.getOutstandingAmount() : 0);
+        findings.addCount(state.isPriority ? "priority_claims" : "other_claims", 1);
+        boolean isWrong = state.isPriority
+                ? !paysMerchant || !(history.hasTap || history.hasSubmission())
+                : isAccepted && !state.isCancelled;
+        if (isWrong && context.facts().hasRulesVersion2(history.settlementHeight)) {
+            findings.addViolation(
+                    Check.CLAIM_RANK,
+                    "the claim of spend %s has isPriority=%s after %d accepted taps",
+                    spend.id(),
+                    state.isPriority,
+                    history.acceptedTapCount);
         }
     }
 

@@ -2,6 +2,7 @@ package org.signonce.checker;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.checker.wire.BatchFields.Summary;
 import org.signonce.checker.wire.BatchFields.Totals;
 import org.signonce.checker.wire.Bytes32;
@@ -11,19 +12,27 @@ import org.signonce.checker.wire.LedgerEntry.AccountCredit;
 import org.signonce.checker.wire.LedgerEntry.BondCredit;
 import org.signonce.checker.wire.LedgerEntry.BondPosting;
 import org.signonce.checker.wire.LedgerEntry.BondRelease;
+import org.signonce.checker.wire.LedgerEntry.BondReturn;
 import org.signonce.checker.wire.LedgerEntry.Claim;
 import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
 import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
+import org.signonce.checker.wire.LedgerEntry.ClaimPromotion;
+import org.signonce.checker.wire.LedgerEntry.ClaimRefund;
 import org.signonce.checker.wire.LedgerEntry.CommitteeRegistration;
 import org.signonce.checker.wire.LedgerEntry.Conviction;
+import org.signonce.checker.wire.LedgerEntry.FundedRefund;
 import org.signonce.checker.wire.LedgerEntry.Funding;
+import org.signonce.checker.wire.LedgerEntry.GenesisBond;
+import org.signonce.checker.wire.LedgerEntry.Ignored;
 import org.signonce.checker.wire.LedgerEntry.Issue;
 import org.signonce.checker.wire.LedgerEntry.LockCredit;
-import org.signonce.checker.wire.LedgerEntry.OtherRegistration;
+import org.signonce.checker.wire.LedgerEntry.PartialPayment;
+import org.signonce.checker.wire.LedgerEntry.Policy;
 import org.signonce.checker.wire.LedgerEntry.Reclaim;
 import org.signonce.checker.wire.LedgerEntry.Refund;
 import org.signonce.checker.wire.LedgerEntry.RefundPayment;
 import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.ReservedCredit;
 import org.signonce.checker.wire.LedgerEntry.Reversal;
 import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
@@ -51,13 +60,18 @@ final class BatchReplay {
     private final DomainHasher operationsHasher;
     private final DomainHasher creditsHasher;
     private final MerkleAccumulator lockTree;
+    private final boolean hasRulesVersion2;
+    /** The newest spend entry, which its partial payments directly follow. */
+    private @Nullable Settlement lastSettlement;
+
     private long issued;
     private long accounts;
     private long locks;
     private long bonds;
     private long creditImbalance;
 
-    BatchReplay(Bytes32 networkId, Totals previous) {
+    BatchReplay(Bytes32 networkId, Totals previous, boolean hasRulesVersion2) {
+        this.hasRulesVersion2 = hasRulesVersion2;
         hasher = new DomainHasher(networkId);
         operationsHasher = new DomainHasher(networkId);
         creditsHasher = new DomainHasher(networkId);
@@ -102,7 +116,16 @@ final class BatchReplay {
             }
             case Transfer transfer -> accounts -= sendCredit(ACCOUNT_KIND, transfer.payee(), transfer.amount());
             case Funding funding -> applyFunding(funding);
-            case BondPosting posting -> accounts -= sendCredit(BOND_KIND, posting.operator(), posting.amount());
+            case BondPosting(var _, var payer, var operator, long amount) ->
+                accounts -= sendCredit(BOND_KIND ^ (hasRulesVersion2 ? payer.word0() : 0), operator, amount);
+            case GenesisBond bond -> {
+                issued += bond.amount();
+                bonds += bond.amount();
+            }
+            case PartialPayment payment -> applyPartialPayment(payment);
+            case BondReturn bondReturn -> bonds -= sendCredit(ACCOUNT_KIND, bondReturn.payer(), bondReturn.amount());
+            case ClaimRefund(var spendId, var payer, var owner, long amount) ->
+                sendRefund(spendId, payer, owner, amount);
             case Reversal(var _, long amount, SpendFields spend) ->
                 sendRefund(spend.id(), spend.payee(), spend.owner(), amount);
             case Refund(var _, long amount, SpendFields spend) ->
@@ -117,15 +140,20 @@ final class BatchReplay {
                 receiveCredit(LOCK_FUNDING_KIND, lock.fundingId(), 1);
                 lockTree.addLeaf(lock.id());
             }
-            case BondCredit credit -> bonds += receiveCredit(BOND_KIND, credit.operator(), credit.amount());
+            case ReservedCredit credit -> accounts += receiveCredit(ACCOUNT_KIND, credit.account(), credit.amount());
+            case BondCredit(var operator, var payer, long amount) ->
+                bonds += receiveCredit(BOND_KIND ^ payer.word0(), operator, amount);
+            case FundedRefund(var spendId, var payer, var owner, long amount, var _) ->
+                sendRefund(spendId, payer, owner, -amount);
             case RefundRequest(var spendId, var payer, var owner, long amount) ->
                 sendRefund(spendId, payer, owner, -amount);
             case Claim claim -> receiveCredit(CLAIM_KIND ^ claim.payee().word0(), claim.spendId(), claim.amount());
-            case ClaimCancellation _, Conviction _, CommitteeRegistration _, OtherRegistration _ -> {}
+            case ClaimCancellation _, Conviction _, CommitteeRegistration _, ClaimPromotion _, Policy _, Ignored _ -> {}
         }
     }
 
     private void applySettlement(Settlement settlement) {
+        lastSettlement = settlement;
         SpendFields spend = settlement.spend();
         switch (settlement.outcome()) {
             case SETTLED, SETTLED_TO_ACCOUNT -> {
@@ -139,6 +167,14 @@ final class BatchReplay {
             case RETURNED -> locks -= sendCredit(ACCOUNT_KIND, spend.owner(), spend.amount());
             case CLAIMED -> sendCredit(CLAIM_KIND ^ spend.payee().word0(), spend.id(), spend.amount());
             case CLAIM_VOIDED -> {}
+        }
+    }
+
+    /** What the lock pays is not claimed from the bonds. */
+    private void applyPartialPayment(PartialPayment payment) {
+        locks -= sendCredit(ACCOUNT_KIND, payment.account(), payment.sumAmount());
+        if (lastSettlement != null && lastSettlement.outcome() == SpendOutcome.CLAIMED) {
+            sendCredit(CLAIM_KIND ^ lastSettlement.spend().payee().word0(), payment.spendId(), -payment.sumAmount());
         }
     }
 

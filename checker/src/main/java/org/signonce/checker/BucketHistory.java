@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.signonce.checker.AccountReplay.Kind;
+import org.signonce.checker.AccountReplay.Movement;
 import org.signonce.checker.history.HistoryReader;
 import org.signonce.checker.history.RecordType;
 import org.signonce.checker.history.SenderKind;
@@ -14,6 +16,8 @@ import org.signonce.checker.wire.DomainHasher;
 import org.signonce.checker.wire.LedgerEntry;
 import org.signonce.checker.wire.LedgerEntry.AccountCredit;
 import org.signonce.checker.wire.LedgerEntry.BondPosting;
+import org.signonce.checker.wire.LedgerEntry.ClaimRefund;
+import org.signonce.checker.wire.LedgerEntry.FundedRefund;
 import org.signonce.checker.wire.LedgerEntry.Funding;
 import org.signonce.checker.wire.LedgerEntry.Issue;
 import org.signonce.checker.wire.LedgerEntry.LockCredit;
@@ -21,6 +25,7 @@ import org.signonce.checker.wire.LedgerEntry.Reclaim;
 import org.signonce.checker.wire.LedgerEntry.Refund;
 import org.signonce.checker.wire.LedgerEntry.RefundPayment;
 import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.ReservedCredit;
 import org.signonce.checker.wire.LedgerEntry.Reversal;
 import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.Transfer;
@@ -32,6 +37,7 @@ final class BucketHistory {
 
     final Map<Bytes32, SpendEvents> spends = new HashMap<>();
     final Map<Bytes32, LockEvents> locks = new HashMap<>();
+    final Map<Bytes32, RefundEvents> refunds = new HashMap<>();
     final AccountChecker accounts;
     /** The owners that this worker's clients recorded. An exported partition may also hold other workers' owners. */
     final Set<Bytes32> recordedOwners = new HashSet<>();
@@ -51,10 +57,10 @@ final class BucketHistory {
         switch (type) {
             case EventRouter.LEDGER_ENTRY -> addEntry(LedgerEntry.read(fields, hasher), height, order);
             case EventRouter.EXPECTED_LOCK -> getLock(Bytes32.readHash(fields)).isExpected = true;
-            case EventRouter.REFUND_DEBIT -> {
-                RefundPayment payment = (RefundPayment) LedgerEntry.read(fields, hasher);
-                accounts.addMovement(payment.payer(), height, order, -payment.amount());
-            }
+            case EventRouter.REFUND_PAYER_ENTRY -> addPayerEntry(LedgerEntry.read(fields, hasher), height, order);
+            case EventRouter.EXPECTED_RESERVE ->
+                accounts.addMovement(
+                        Bytes32.readHash(fields), new Movement(Kind.EXPECTED_RESERVE, height, order, fields.getLong()));
             default -> addClientRecord(RECORD_TYPES[type], fields);
         }
     }
@@ -92,6 +98,7 @@ final class BucketHistory {
         long price = tap.price();
         SenderKind sender = tap.sender();
         long voterMask = tap.voterMask();
+        history.hasTap = true;
         history.addShownVotes(voterMask, tap.timeMs());
         findings.addCount("taps", 1);
         if (tap.outcome() != TapOutcome.ACCEPTED) {
@@ -157,10 +164,16 @@ final class BucketHistory {
             case Reversal reversal -> addReversal(reversal, height);
             case Refund refund -> {
                 accounts.addOperation(refund.operationId());
-                getSpend(refund.spend()).refundOrdered += refund.amount();
+                SpendEvents history = getSpend(refund.spend());
+                history.refundOrdered += refund.amount();
+                history.unfundedRefund += context.facts().hasRulesVersion2(height) ? 0 : refund.amount();
             }
-            case RefundRequest request -> accounts.addRefundRequest(request.spendId(), height, request.amount());
-            case RefundPayment payment -> accounts.addRefundPayment(payment.spendId(), height, payment.amount());
+            case ClaimRefund refund -> getRefunds(refund.spendId()).claimRefundAmount += refund.amount();
+            case RefundRequest request ->
+                getRefunds(request.spendId()).addRequest(height, request.amount(), /* isFunded= */ false);
+            case FundedRefund refund ->
+                getRefunds(refund.spendId()).addRequest(height, refund.amount(), /* isFunded= */ true);
+            case RefundPayment payment -> getRefunds(payment.spendId()).addPayment(height, payment.amount());
             case Reclaim reclaim -> addReclaim(reclaim, height, order);
             case LockCredit(var created) -> {
                 LockEvents lock = getLock(created.id());
@@ -174,14 +187,33 @@ final class BucketHistory {
             case Transfer(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
             case Funding(var id, var payer, long amount, var _) -> addOperation(id, payer, height, order, -amount);
             case BondPosting(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
-            case AccountCredit(var account, long amount) -> accounts.addMovement(account, height, order, amount);
+            case AccountCredit(var account, long amount) ->
+                accounts.addMovement(account, new Movement(Kind.CREDIT, height, order, amount));
+            case ReservedCredit(var account, long amount, long releaseHeight) ->
+                accounts.addMovement(
+                        account,
+                        new Movement(Kind.RESERVED_CREDIT, height, order, amount, Bytes32.ZERO, releaseHeight));
             default -> throw new IllegalStateException("entry " + entry + " does not concern an owner");
         }
     }
 
     private void addOperation(Bytes32 operationId, Bytes32 account, long height, long order, long amount) {
         accounts.addOperation(operationId);
-        accounts.addMovement(account, height, order, amount);
+        accounts.addMovement(
+                account, new Movement(amount < 0 ? Kind.DEBIT : Kind.CREDIT, height, order, Math.abs(amount)));
+    }
+
+    private void addPayerEntry(LedgerEntry entry, long height, long order) {
+        switch (entry) {
+            case RefundRequest(var spendId, var payer, var _, long amount) ->
+                accounts.addMovement(payer, new Movement(Kind.REFUND_DEBT, height, order, amount, spendId, 0));
+            case FundedRefund(var spendId, var payer, var _, long amount, long releaseHeight) ->
+                accounts.addMovement(
+                        payer, new Movement(Kind.FUNDED_REFUND, height, order, amount, spendId, releaseHeight));
+            case RefundPayment(var spendId, var payer, var _, long amount) ->
+                accounts.addMovement(payer, new Movement(Kind.REFUND_PAYMENT, height, order, amount, spendId, 0));
+            default -> throw new IllegalStateException("entry " + entry + " does not concern the payer of a refund");
+        }
     }
 
     private void addSettlement(Settlement settlement, long height, long order) {
@@ -210,6 +242,7 @@ final class BucketHistory {
         }
         history.reversalHeight = height;
         history.isVoided = reversal.isVoided();
+        history.reversalRefund = reversal.refundAmount();
         history.refundOrdered += reversal.refundAmount();
     }
 
@@ -233,6 +266,10 @@ final class BucketHistory {
             }
         }
         return history;
+    }
+
+    RefundEvents getRefunds(Bytes32 spendId) {
+        return refunds.computeIfAbsent(spendId, _ -> new RefundEvents());
     }
 
     LockEvents getLock(Bytes32 lockId) {

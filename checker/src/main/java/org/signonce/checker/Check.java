@@ -32,6 +32,16 @@ enum Check {
     REVERSED_SPEND_ACCEPTED("P5"),
     CONVICTED_VOTE_ACCEPTED("P5"),
 
+    COMMITTEE_BELOW_POLICY("bonds"),
+    BOND_MISMATCH("bonds"),
+    PARTIAL_PAYMENT_MISMATCH("bonds"),
+    CLAIM_RANK("bonds"),
+    CLAIM_SHARE("bonds"),
+
+    PAYMENT_NOT_RESERVED("reserves"),
+    RESERVE_MOVED("reserves"),
+    REFUND_UNFUNDED("reserves"),
+
     INVALID_REQUEST_ACCEPTED("validity"),
 
     ACCEPTED_TWICE("exactly_once"),

@@ -7,7 +7,10 @@ record CheckContext(
         NetworkFacts facts,
         CommitteeTable committees,
         EvidenceArrivals evidence,
+        NetworkEntries networkEntries,
+        BondChecker bonds,
         ClaimChecker claims,
+        PolicyChecker policy,
         LedgerChecker ledger,
         ReturnDeadlines deadlines,
         OutageIntervals ledgerOutages,
@@ -15,15 +18,32 @@ record CheckContext(
 
     static CheckContext create(NetworkFacts facts) {
         Findings findings = new Findings();
+        CommitteeTable committees = new CommitteeTable(facts);
+        LedgerChecker ledger = new LedgerChecker(facts, findings);
+        BondChecker bonds = new BondChecker(facts, ledger, findings);
         return new CheckContext(
                 facts,
-                new CommitteeTable(facts),
+                committees,
                 new EvidenceArrivals(),
-                new ClaimChecker(),
-                new LedgerChecker(facts, findings),
+                new NetworkEntries(),
+                bonds,
+                new ClaimChecker(bonds, findings),
+                new PolicyChecker(facts, committees, bonds, findings),
+                ledger,
                 new ReturnDeadlines(facts),
                 new OutageIntervals(),
                 findings);
+    }
+
+    /** Runs once, after all records have been routed and before any owner is checked. */
+    void replayNetworkEntries() {
+        networkEntries.forEachInOrder((entry, height) -> {
+            // The shares of a claim payment depend on the bond before it.
+            claims.applyEntry(entry, height);
+            bonds.applyEntry(entry, height);
+            policy.applyEntry(entry, height);
+        });
+        claims.finishPayout();
     }
 
     /** A history ends with the newest sealed batch, which confirms the one {@code confirmationDepth - 1} before it. */

@@ -1,56 +1,163 @@
 package org.signonce.checker;
 
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.signonce.checker.wire.Bytes32;
+import org.signonce.checker.wire.LedgerEntry;
+import org.signonce.checker.wire.LedgerEntry.Claim;
+import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
+import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
+import org.signonce.checker.wire.LedgerEntry.ClaimPromotion;
+import org.signonce.checker.wire.LedgerEntry.PartialPayment;
 
-/** The claims against bonds and their payments, which one ledger partition holds. Thread-safe. */
+/** Replays the claims against bonds, and checks the rank and the shares of their payments. Read-only after the replay. */
 final class ClaimChecker {
-    private static final class ClaimState {
-        long amount;
-        long paidAmount;
+    /** What the ledger recorded about one spend that overlaps settled coins. */
+    static final class ClaimState {
+        final List<PartialPayment> partialPayments = new ArrayList<>();
+        /** Null unless the history has the bonds' partition and the spend was not voided first. */
+        @Nullable
+        Claim claim;
+
+        /** The operators whose bonds have not yet paid out while the claim was pending. */
+        final Set<Bytes32> pendingOperators = new HashSet<>();
+
+        long bondPaidAmount;
+        boolean isPriority;
         boolean isCancelled;
+
+        long getOutstandingAmount() {
+            return claim == null || isCancelled ? 0 : claim.amount() - bondPaidAmount;
+        }
     }
 
+    /** The consecutive payments from one bond, with what each claim is still expected to receive in them. */
+    private record Payout(Bytes32 operator, long height, Map<Bytes32, Long> expectedAmounts) {}
+
+    private final BondChecker bonds;
+    private final Findings findings;
     private final Map<Bytes32, ClaimState> claims = new HashMap<>();
+    private @Nullable Payout payout;
 
-    synchronized void addClaim(Bytes32 spendId, long amount) {
-        getClaim(spendId).amount += amount;
+    ClaimChecker(BondChecker bonds, Findings findings) {
+        this.bonds = bonds;
+        this.findings = findings;
     }
 
-    synchronized void addPayment(Bytes32 spendId, long amount) {
-        getClaim(spendId).paidAmount += amount;
+    void applyEntry(LedgerEntry entry, long height) {
+        switch (entry) {
+            case PartialPayment payment ->
+                getOrCreateState(payment.spendId()).partialPayments.add(payment);
+            case Claim claim -> addClaim(claim);
+            case ClaimPromotion promotion -> getOrCreateState(promotion.spendId()).isPriority = true;
+            case ClaimCancellation cancellation -> getOrCreateState(cancellation.spendId()).isCancelled = true;
+            case ClaimPayment payment -> addPayment(payment, height);
+            default -> {}
+        }
     }
 
-    synchronized void addCancellation(Bytes32 spendId) {
-        getClaim(spendId).isCancelled = true;
-    }
-
-    synchronized void checkClaims(Findings findings) {
-        claims.forEach((spendId, claim) -> {
-            if (claim.paidAmount > claim.amount) {
+    /** Checks the payout whose last payment has been applied. */
+    void finishPayout() {
+        if (payout == null) {
+            return;
+        }
+        for (Map.Entry<Bytes32, Long> difference : payout.expectedAmounts().entrySet()) {
+            if (difference.getValue() != 0) {
                 findings.addViolation(
-                        Check.CLAIM_MISMATCH,
-                        "spend %s claims %d but was paid %d",
-                        spendId,
-                        claim.amount,
-                        claim.paidAmount);
+                        Check.CLAIM_SHARE,
+                        "batch %d: the bond of operator %s paid spend %s %d less than its share",
+                        payout.height(),
+                        payout.operator(),
+                        difference.getKey(),
+                        difference.getValue());
             }
-        });
+        }
+        payout = null;
     }
 
-    synchronized long getClaimedValue() {
+    @Nullable
+    ClaimState findState(Bytes32 spendId) {
+        return claims.get(spendId);
+    }
+
+    long getClaimedValue() {
+        return getUnpaidValue()
+                + claims.values().stream()
+                        .mapToLong(state -> state.bondPaidAmount)
+                        .sum();
+    }
+
+    long getUnpaidValue() {
         return claims.values().stream()
-                .mapToLong(claim -> claim.isCancelled ? claim.paidAmount : claim.amount)
+                .mapToLong(ClaimState::getOutstandingAmount)
                 .sum();
     }
 
-    synchronized long getUnpaidValue() {
-        return getClaimedValue()
-                - claims.values().stream().mapToLong(claim -> claim.paidAmount).sum();
+    private void addClaim(Claim claim) {
+        ClaimState state = getOrCreateState(claim.spendId());
+        if (state.claim != null) {
+            findings.addViolation(Check.CLAIM_MISMATCH, "spend %s is claimed twice", claim.spendId());
+        }
+        state.claim = claim;
+        state.pendingOperators.addAll(claim.operators());
+        state.isPriority |= claim.isPriority();
     }
 
-    private ClaimState getClaim(Bytes32 spendId) {
+    private void addPayment(ClaimPayment payment, long height) {
+        getPayout(payment.operator(), height).expectedAmounts().merge(payment.spendId(), -payment.amount(), Long::sum);
+        ClaimState state = getOrCreateState(payment.spendId());
+        state.bondPaidAmount += payment.amount();
+        Claim claim = state.claim;
+        if (claim == null
+                || state.bondPaidAmount > claim.amount()
+                || !claim.payee().equals(payment.payee())) {
+            findings.addViolation(
+                    Check.CLAIM_MISMATCH,
+                    "bonds paid %d to account %s for spend %s, which has %s",
+                    state.bondPaidAmount,
+                    payment.payee(),
+                    payment.spendId(),
+                    claim);
+        }
+    }
+
+    private Payout getPayout(Bytes32 operator, long height) {
+        if (payout != null && payout.height() == height && payout.operator().equals(operator)) {
+            return payout;
+        }
+        finishPayout();
+        Payout created = new Payout(operator, height, new HashMap<>());
+        long remainingAmount = addShares(created, /* isPriority= */ true, bonds.getAmount(operator, height));
+        addShares(created, /* isPriority= */ false, remainingAmount);
+        findings.addCount("max_claim_payout_height", height);
+        payout = created;
+        return created;
+    }
+
+    /** Divides {@code availableAmount} among the claims of one rank, and returns what is left for the next. */
+    private long addShares(Payout created, boolean isPriority, long availableAmount) {
+        Map<Bytes32, BigInteger> outstandingAmounts = new HashMap<>();
+        claims.forEach((spendId, state) -> {
+            if (state.isPriority == isPriority && state.pendingOperators.remove(created.operator())) {
+                outstandingAmounts.put(spendId, BigInteger.valueOf(state.getOutstandingAmount()));
+            }
+        });
+        BigInteger total = outstandingAmounts.values().stream().reduce(BigInteger.ZERO, BigInteger::add);
+        BigInteger divided = total.min(BigInteger.valueOf(availableAmount));
+        if (divided.signum() > 0) {
+            outstandingAmounts.forEach((spendId, amount) -> created.expectedAmounts()
+                    .put(spendId, amount.multiply(divided).divide(total).longValueExact()));
+        }
+        return availableAmount - divided.longValueExact();
+    }
+
+    private ClaimState getOrCreateState(Bytes32 spendId) {
         return claims.computeIfAbsent(spendId, _ -> new ClaimState());
     }
 }

@@ -3,8 +3,9 @@ package org.signonce.checker;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import org.signonce.checker.history.HistoryReader;
 import org.signonce.checker.history.RecordType;
 import org.signonce.checker.history.SenderKind;
@@ -14,19 +15,30 @@ import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.DomainHasher;
 import org.signonce.checker.wire.LedgerEntry;
 import org.signonce.checker.wire.LedgerEntry.AccountCredit;
+import org.signonce.checker.wire.LedgerEntry.BondCredit;
 import org.signonce.checker.wire.LedgerEntry.BondPosting;
+import org.signonce.checker.wire.LedgerEntry.BondRelease;
+import org.signonce.checker.wire.LedgerEntry.BondReturn;
 import org.signonce.checker.wire.LedgerEntry.Claim;
 import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
 import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
+import org.signonce.checker.wire.LedgerEntry.ClaimPromotion;
+import org.signonce.checker.wire.LedgerEntry.ClaimRefund;
 import org.signonce.checker.wire.LedgerEntry.CommitteeRegistration;
 import org.signonce.checker.wire.LedgerEntry.Conviction;
+import org.signonce.checker.wire.LedgerEntry.FundedRefund;
 import org.signonce.checker.wire.LedgerEntry.Funding;
+import org.signonce.checker.wire.LedgerEntry.GenesisBond;
+import org.signonce.checker.wire.LedgerEntry.Ignored;
 import org.signonce.checker.wire.LedgerEntry.Issue;
 import org.signonce.checker.wire.LedgerEntry.LockCredit;
+import org.signonce.checker.wire.LedgerEntry.PartialPayment;
+import org.signonce.checker.wire.LedgerEntry.Policy;
 import org.signonce.checker.wire.LedgerEntry.Reclaim;
 import org.signonce.checker.wire.LedgerEntry.Refund;
 import org.signonce.checker.wire.LedgerEntry.RefundPayment;
 import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.ReservedCredit;
 import org.signonce.checker.wire.LedgerEntry.Reversal;
 import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
@@ -44,13 +56,21 @@ final class EventRouter {
     static final int LEDGER_ENTRY = -1;
     /** A spend created a lock for this key; the fields are the lock's ID. */
     static final int EXPECTED_LOCK = -2;
-    /** This key paid a refund; the fields are the ledger entry. */
-    static final int REFUND_DEBIT = -3;
+    /** This key owes or paid a refund; the fields are the ledger entry. */
+    static final int REFUND_PAYER_ENTRY = -3;
+    /** Spends of one page paid this key under rules version 2; the fields are the key and their sum. */
+    static final int EXPECTED_RESERVE = -4;
+
+    /** Where an entry is in the ledger and in its page. */
+    private record Location(int partition, long height, long order, ByteBuffer entryBytes) {}
 
     private final CheckContext context;
     private final OwnerBuckets buckets;
     private final boolean isFirstPass;
     private final DomainHasher hasher;
+    /** The payments of the current page that must be reserved, by payee. */
+    private final Map<Bytes32, Long> expectedReserves = new HashMap<>();
+
     private int pageCount;
 
     private EventRouter(CheckContext context, OwnerBuckets buckets, boolean isFirstPass) {
@@ -139,64 +159,98 @@ final class EventRouter {
         while (page.hasRemaining()) {
             long order = (long) pageIndex << 32 | page.position();
             ByteBuffer entryBytes = Wire.readBytes(page);
-            routeEntry(LedgerEntry.read(entryBytes.duplicate(), hasher), height, order, entryBytes);
+            routeEntry(
+                    LedgerEntry.read(entryBytes.duplicate(), hasher),
+                    new Location(partition, height, order, entryBytes));
         }
+        expectedReserves.forEach((payee, amount) -> {
+            ByteBuffer total = ByteBuffer.allocate(40)
+                    .put(payee.toByteArray())
+                    .putLong(amount)
+                    .flip();
+            buckets.addEvent(payee, EXPECTED_RESERVE, height, 0, total);
+        });
+        expectedReserves.clear();
     }
 
-    private void routeEntry(LedgerEntry entry, long height, long order, ByteBuffer entryBytes) {
-        Bytes32 key = getSubjectKey(entry);
-        if (key != null) {
-            buckets.addEvent(key, LEDGER_ENTRY, height, order, entryBytes);
-        }
-        if (entry instanceof RefundPayment payment) {
-            buckets.addEvent(payment.payer(), REFUND_DEBIT, height, order, entryBytes);
-        } else if (entry instanceof Settlement(SpendOutcome outcome, var _, SpendFields spend)) {
-            Bytes32 lockId = spend.payeeLockId();
-            if (outcome == SpendOutcome.SETTLED && lockId != null) {
-                buckets.addEvent(spend.payee(), EXPECTED_LOCK, height, order, ByteBuffer.wrap(lockId.toByteArray()));
-            } else if (outcome == SpendOutcome.RETURNED && isFirstPass) {
-                context.deadlines().addReturn(spend.committeeId(), height);
-            }
-        } else if (isFirstPass) {
-            addNetworkEntry(entry);
-        }
-    }
-
-    /** Returns the owner or account whose checks need {@code entry}, or null if there is none. */
-    private static @Nullable Bytes32 getSubjectKey(LedgerEntry entry) {
-        return switch (entry) {
-            case Settlement settlement -> settlement.spend().owner();
-            case Reversal reversal -> reversal.spend().owner();
-            case Refund refund -> refund.spend().owner();
-            case RefundRequest request -> request.owner();
-            case RefundPayment payment -> payment.owner();
-            case Reclaim reclaim -> reclaim.owner();
-            case LockCredit credit -> credit.lock().terms().owner();
-            case Issue issue -> issue.account();
-            case Transfer transfer -> transfer.payer();
-            case Funding funding -> funding.payer();
-            case BondPosting posting -> posting.payer();
-            case AccountCredit credit -> credit.account();
-            default -> null;
-        };
-    }
-
-    private void addNetworkEntry(LedgerEntry entry) {
+    private void routeEntry(LedgerEntry entry, Location location) {
         switch (entry) {
-            case Claim claim -> context.claims().addClaim(claim.spendId(), claim.amount());
-            case ClaimPayment payment -> context.claims().addPayment(payment.spendId(), payment.amount());
-            case ClaimCancellation cancellation -> context.claims().addCancellation(cancellation.spendId());
-            case CommitteeRegistration(int committeeId, var operators, int threshold) ->
+            case Settlement settlement -> routeSettlement(settlement, location);
+            case Reversal reversal -> routeToKey(reversal.spend().owner(), location);
+            case Refund refund -> routeToKey(refund.spend().owner(), location);
+            case ClaimRefund refund -> routeToKey(refund.owner(), location);
+            case RefundRequest request -> routeRefund(request.owner(), request.payer(), location);
+            case FundedRefund refund -> routeRefund(refund.owner(), refund.payer(), location);
+            case RefundPayment payment -> routeRefund(payment.owner(), payment.payer(), location);
+            case Reclaim reclaim -> routeToKey(reclaim.owner(), location);
+            case LockCredit credit -> routeToKey(credit.lock().terms().owner(), location);
+            case Issue issue -> routeToKey(issue.account(), location);
+            case Transfer transfer -> routeToKey(transfer.payer(), location);
+            case Funding funding -> routeToKey(funding.payer(), location);
+            case AccountCredit credit -> routeToKey(credit.account(), location);
+            case ReservedCredit credit -> routeToKey(credit.account(), location);
+            case BondPosting posting -> {
+                routeToKey(posting.payer(), location);
+                routeToNetwork(entry, location);
+            }
+            case CommitteeRegistration(int committeeId, var operators, int threshold) -> {
                 context.committees().addCommittee(committeeId, new CommitteeTable.Committee(threshold, operators));
-            case Conviction(SpendFields first, SpendFields second)
-            when !first.conflictsWith(second) ->
-                context.findings()
-                        .addViolation(
-                                Check.EVIDENCE_FALSE,
-                                "the ledger convicted on spends %s and %s, which do not conflict",
-                                first.id(),
-                                second.id());
-            default -> {}
+                routeToNetwork(entry, location);
+            }
+            case GenesisBond _, BondCredit _, BondRelease _, BondReturn _, Policy _ -> routeToNetwork(entry, location);
+            case PartialPayment _, Claim _, ClaimPromotion _, ClaimCancellation _, ClaimPayment _ ->
+                routeToNetwork(entry, location);
+            case Conviction conviction -> checkConviction(conviction);
+            case Ignored _ -> {}
+        }
+    }
+
+    private void routeSettlement(Settlement settlement, Location location) {
+        SpendFields spend = settlement.spend();
+        routeToKey(spend.owner(), location);
+        if (settlement.outcome() == SpendOutcome.RETURNED && isFirstPass) {
+            context.deadlines().addReturn(spend.committeeId(), location.height());
+        }
+        if (settlement.outcome() != SpendOutcome.SETTLED) {
+            return;
+        }
+        Bytes32 lockId = spend.payeeLockId();
+        if (lockId != null) {
+            buckets.addEvent(
+                    spend.payee(),
+                    EXPECTED_LOCK,
+                    location.height(),
+                    location.order(),
+                    ByteBuffer.wrap(lockId.toByteArray()));
+        } else if (context.facts().hasRulesVersion2(location.height())
+                && !spend.payee().equals(spend.owner())) {
+            expectedReserves.merge(spend.payee(), spend.amount(), Long::sum);
+        }
+    }
+
+    private void routeRefund(Bytes32 owner, Bytes32 payer, Location location) {
+        routeToKey(owner, location);
+        buckets.addEvent(payer, REFUND_PAYER_ENTRY, location.height(), location.order(), location.entryBytes());
+    }
+
+    private void routeToKey(Bytes32 key, Location location) {
+        buckets.addEvent(key, LEDGER_ENTRY, location.height(), location.order(), location.entryBytes());
+    }
+
+    private void routeToNetwork(LedgerEntry entry, Location location) {
+        if (isFirstPass) {
+            context.networkEntries().addEntry(entry, location.partition(), location.height(), location.order());
+        }
+    }
+
+    private void checkConviction(Conviction conviction) {
+        if (isFirstPass && !conviction.firstSpend().conflictsWith(conviction.secondSpend())) {
+            context.findings()
+                    .addViolation(
+                            Check.EVIDENCE_FALSE,
+                            "the ledger convicted on spends %s and %s, which do not conflict",
+                            conviction.firstSpend().id(),
+                            conviction.secondSpend().id());
         }
     }
 

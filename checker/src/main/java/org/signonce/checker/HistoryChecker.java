@@ -39,7 +39,6 @@ public final class HistoryChecker {
             Map<Integer, List<Long>> creditImbalances = context.ledger().checkBatches();
             context.evidence().checkEvidence(context.committees(), context.findings());
             ClaimChecker claims = context.claims();
-            claims.checkClaims(context.findings());
             return context.findings().createReport(creditImbalances, claims.getClaimedValue(), claims.getUnpaidValue());
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
@@ -49,12 +48,17 @@ public final class HistoryChecker {
     private static void runPass(
             CheckContext context, List<HistoryReader.Block> blocks, OwnerBuckets buckets, boolean isFirstPass) {
         blocks.parallelStream().forEach(block -> EventRouter.routeBlock(block, context, buckets, isFirstPass));
+        if (isFirstPass) {
+            context.replayNetworkEntries();
+        }
         IntStream.range(0, OwnerBuckets.BUCKET_COUNT).parallel().forEach(bucketIndex -> {
             BucketHistory bucket = new BucketHistory(context);
             buckets.drainBucket(bucketIndex, bucket::addEvent);
+            new PartialPaymentChecker(context, bucket).checkClaimedSpends();
             new OverlapChecker(context, bucket).checkOverlaps();
             new SettlementChecker(context, bucket).checkSettlement();
             new AcceptanceChecker(context).checkAcceptances(bucket);
+            new RefundChecker(context, bucket).checkRefunds();
             bucket.accounts.checkAccounts();
         });
     }

@@ -66,9 +66,15 @@ final class LedgerChecker {
         return pagesByPartition.size() == facts.ledgerPartitionCount();
     }
 
+    /** Returns whether the history has the partition that holds all bonds and claims. */
+    boolean hasBondPartition() {
+        return pagesByPartition.containsKey(0);
+    }
+
     /** Returns {@link CheckReport#creditImbalances}. */
     Map<Integer, List<Long>> checkBatches() {
         findings.addCount("max_ledger_height", getLastHeight());
+        findings.addCount("max_rules_version_2_height", facts.rulesHeight());
         if (batches.size() != getLastHeight() + 1) {
             findings.addViolation(
                     Check.BROKEN_CHAIN, "heights 0 to %d have only %d headers", getLastHeight(), batches.size());
@@ -153,7 +159,7 @@ final class LedgerChecker {
         Totals previous = height == 1
                 ? Totals.ZERO
                 : getBatch(height - 1).summaries().get(partition).totals();
-        BatchReplay replay = new BatchReplay(networkId, previous);
+        BatchReplay replay = new BatchReplay(networkId, previous, facts.hasRulesVersion2(height));
         pages.subMap(new PageKey(height, 0), new PageKey(height + 1, 0))
                 .values()
                 .forEach(loader -> replay.applyPage(loader.get()));

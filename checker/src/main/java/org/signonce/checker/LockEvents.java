@@ -20,8 +20,18 @@ final class LockEvents {
     /** A settled spend names this lock as its payee. */
     boolean isExpected;
 
+    /** The value of the coins that claimed spends received. */
+    long partlyPaidAmount;
+
     long reclaimDueHeight = -1;
     long reclaimHeight = -1;
     long reclaimOrder;
     long reclaimedAmount;
+
+    boolean isReclaimedBefore(SpendEvents settled) {
+        return reclaimHeight >= 0
+                && (settled.settlementHeight == reclaimHeight
+                        ? settled.settlementOrder > reclaimOrder
+                        : settled.settlementHeight > reclaimHeight);
+    }
 }

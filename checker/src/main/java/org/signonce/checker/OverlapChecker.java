@@ -17,8 +17,6 @@ final class OverlapChecker {
     /** Two spends may overlap in several locks. */
     private final Set<Set<Bytes32>> checkedPairs = new HashSet<>();
 
-    private final Set<Bytes32> spendsOverlappingSettled = new HashSet<>();
-
     OverlapChecker(CheckContext context, BucketHistory bucket) {
         this.context = context;
         this.findings = context.findings();
@@ -27,12 +25,6 @@ final class OverlapChecker {
 
     void checkOverlaps() {
         bucket.locks.values().forEach(this::sweepLock);
-        for (SpendEvents history : bucket.spends.values()) {
-            if (history.isClaim() && !spendsOverlappingSettled.contains(history.spend.id())) {
-                findings.addViolation(
-                        Check.CLAIM_MISMATCH, "spend %s is a claim, but overlaps no settled spend", history.spend.id());
-            }
-        }
     }
 
     private void sweepLock(LockEvents lock) {
@@ -80,9 +72,8 @@ final class OverlapChecker {
         }
     }
 
-    private void addConflict(SpendEvents history, SpendEvents conflicting) {
-        if (conflicting.hasConsumedInputs()) {
-            spendsOverlappingSettled.add(history.spend.id());
+    private static void addConflict(SpendEvents history, SpendEvents conflicting) {
+        if (conflicting.hasConsumedInputs() || conflicting.partlyPaidAmount > 0) {
             history.conflictReceiptTimeMs = Math.min(history.conflictReceiptTimeMs, conflicting.receiptTimeMs);
         }
     }

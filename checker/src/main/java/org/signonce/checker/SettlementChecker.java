@@ -47,18 +47,11 @@ final class SettlementChecker {
                     || range.end() > lock.amount()) {
                 findings.addViolation(
                         Check.SETTLED_INVALID_SPEND, "spend %s settled with invalid input %s", spend.id(), range);
-            } else if (history.hasConsumedInputs() && isAfterReclaim(history, lockHistory)) {
+            } else if (history.hasConsumedInputs() && lockHistory.isReclaimedBefore(history)) {
                 findings.addViolation(
                         Check.RANGE_PAID_TWICE, "spend %s settled after the reclaim of lock %s", spend.id(), lock.id());
             }
         }
-    }
-
-    private static boolean isAfterReclaim(SpendEvents history, LockEvents lock) {
-        return lock.reclaimHeight >= 0
-                && (history.settlementHeight == lock.reclaimHeight
-                        ? history.settlementOrder > lock.reclaimOrder
-                        : history.settlementHeight > lock.reclaimHeight);
     }
 
     /** P3: an accepted spend, or a certificate that reached the ledger in time, is confirmed. */
@@ -105,7 +98,7 @@ final class SettlementChecker {
                 .allMatch(lock -> lock != null && confirmedByMs <= lock.terms().fallbackTimeMs());
     }
 
-    /** The reversal's decision, the spend's outcome and the refunds agree, whatever the terminal decided. */
+    /** The reversal's decision and the spend's outcome agree, whatever the terminal decided. */
     private void checkReversal(SpendEvents history) {
         SpendFields spend = history.spend;
         if (history.reversalHeight >= 0 && bucket.recordedOwners.contains(spend.owner())) {
@@ -117,10 +110,7 @@ final class SettlementChecker {
         }
         boolean isTreatedAsVoided =
                 history.outcome == SpendOutcome.RETURNED || history.outcome == SpendOutcome.CLAIM_VOIDED;
-        boolean wasCredited = history.isPayeeCredited() || history.outcome == SpendOutcome.CLAIMED;
-        if (history.refundOrdered > (wasCredited ? spend.amount() : 0)
-                || (isTreatedAsVoided && !history.isVoided)
-                || (history.isVoided && history.isPayeeCredited())) {
+        if ((isTreatedAsVoided && !history.isVoided) || (history.isVoided && history.isPayeeCredited())) {
             findings.addViolation(
                     Check.REFUND_MISMATCH,
                     "spend %s of amount %d has outcome=%s, voided=%s and refunds of %d",
@@ -163,12 +153,12 @@ final class SettlementChecker {
     /** The shopper's net debit is zero. */
     private void checkFailedTap(SpendEvents history) {
         SpendFields spend = history.spend;
-        if (history.isPayeeCredited() && history.refundOrdered < spend.amount()) {
+        if (history.refundOrdered < history.getLockPaidAmount()) {
             findings.addViolation(
                     Check.FAILED_TAP_CHARGED,
                     "spend %s was not accepted, but its payee keeps %d",
                     spend.id(),
-                    spend.amount() - history.refundOrdered);
+                    history.getLockPaidAmount() - history.refundOrdered);
         }
         if (history.hasFailedHonestTap) {
             findings.addCount("failed_honest_taps", 1);
@@ -195,7 +185,9 @@ final class SettlementChecker {
         if (history.reversalHeight < 0) {
             return;
         }
-        long returnHeight = history.isVoided ? history.settlementHeight : bucket.accounts.getRefundHeight(spend.id());
+        long returnHeight = history.isVoided
+                ? history.settlementHeight
+                : bucket.getRefunds(spend.id()).getCompletionHeight();
         findings.addCount("max_failed_tap_return_batches", returnHeight - history.reversalHeight + 1);
         findings.addCount("failed_honest_taps_with_deadline", deadline == ReturnDeadlines.NO_DEADLINE ? 0 : 1);
         if (returnHeight > deadline) {
@@ -229,7 +221,8 @@ final class SettlementChecker {
             }
             return;
         }
-        long unspentAmount = lock.amount();
+        context.policy().checkLock(lock, history.creationHeight);
+        long unspentAmount = lock.amount() - history.partlyPaidAmount;
         for (LockEvents.Use use : history.uses) {
             unspentAmount -= use.spend().hasConsumedInputs() ? use.end() - use.start() : 0;
         }

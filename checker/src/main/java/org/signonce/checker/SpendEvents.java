@@ -11,6 +11,9 @@ final class SpendEvents {
     final SpendFields spend;
     final Committee committee;
 
+    /** A client showed the spend to a terminal, whatever the outcome. */
+    boolean hasTap;
+
     int acceptedTapCount;
     /** A terminal ended a tap without accepting it, and is known to have reversed it or to be obliged to. */
     boolean hasFailedHonestTap;
@@ -45,10 +48,17 @@ final class SpendEvents {
 
     long settlementHeight = -1;
     long settlementOrder;
+    /** What the locks paid of a claimed spend. */
+    long partlyPaidAmount;
+
     long reversalHeight = -1;
     boolean isVoided;
     /** The refunds that the owner's partition ordered, by reversal or at the merchant's request. */
     long refundOrdered;
+    /** The part of {@link #refundOrdered} that the reversal ordered. */
+    long reversalRefund;
+    /** The part of {@link #refundOrdered} that the merchant requested under rules version 1. */
+    long unfundedRefund;
 
     SpendEvents(SpendFields spend, Committee committee) {
         this.spend = spend;
@@ -89,6 +99,14 @@ final class SpendEvents {
 
     boolean isClaim() {
         return outcome == SpendOutcome.CLAIMED || outcome == SpendOutcome.CLAIM_VOIDED;
+    }
+
+    /** Returns what the payee received from the locks. */
+    long getLockPaidAmount() {
+        if (isPayeeCredited()) {
+            return spend.amount();
+        }
+        return outcome == SpendOutcome.CLAIMED ? partlyPaidAmount : 0;
     }
 
     boolean isPayeeCredited() {

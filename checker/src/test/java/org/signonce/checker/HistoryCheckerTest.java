@@ -19,7 +19,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.checker.TestHistory.TestLock;
@@ -29,45 +28,8 @@ import org.signonce.checker.history.TapOutcome;
 import org.signonce.checker.wire.BatchFields.Totals;
 import org.signonce.checker.wire.Bytes32;
 
-/** Each test adds one flaw to a correct history, and expects exactly the violations that describe it. */
-class HistoryCheckerTest {
-    @TempDir
-    Path directory;
-
-    private TestHistory history;
-    private TestLock lock;
-    /** Coins [0, 100), accepted and settled in batch 2 with {@code FIRST_QUORUM}. */
-    private TestSpend paid;
-    /** Coins [99, 149), which overlap {@code paid} by one coin. Not recorded. */
-    private TestSpend conflicting;
-    /** Coins [100, 150), which adjoin {@code paid}. Not recorded. */
-    private TestSpend next;
-
-    @BeforeEach
-    void buildCorrectHistory() throws Exception {
-        history = new TestHistory(directory);
-        lock = history.fundLock();
-        history.sealUntilOpen(2);
-        paid = history.createSpend(lock, 0, 100);
-        conflicting = history.createSpend(lock, 99, 50);
-        next = history.createSpend(lock, 100, 50);
-        history.recordTap(paid, TapOutcome.ACCEPTED);
-        history.settleSpend(paid, SETTLED, FIRST_QUORUM);
-    }
-
-    private CheckReport expectViolations(Check... expected) throws Exception {
-        CheckReport report = history.check();
-        assertThat(report.violations().stream().map(Violation::code).distinct())
-                .as("%s", report.violations())
-                .containsExactlyInAnyOrderElementsOf(
-                        Arrays.stream(expected).map(Check::getCode).toList());
-        return report;
-    }
-
-    private byte[] getOperatorKey(int index) {
-        return history.operators.get(index).encode();
-    }
-
+/** P1 to P4, exactly-once settlement, conservation and the hash chain, under rules version 1. */
+class HistoryCheckerTest extends HistoryMutation {
     @Test
     void acceptsPaymentsReversalsAndAReclaimInAnyNumberOfPasses() throws Exception {
         history.recordTap(next, TapOutcome.TIMED_OUT);

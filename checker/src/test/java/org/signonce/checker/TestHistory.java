@@ -25,6 +25,7 @@ final class TestHistory {
     static final long FALLBACK_HEIGHT = 6;
     static final long FIRST_QUORUM = 0b00111;
     static final long SECOND_QUORUM = 0b11100;
+    static final long WINDOW_BATCHES = 3;
     static final int SETTLED = 2;
     static final int RETURNED = 4;
     static final int CLAIMED = 5;
@@ -58,6 +59,8 @@ final class TestHistory {
                         TestLedger.INTERVAL_MS,
                         confirmationDepth,
                         (confirmationDepth + 1) * TestLedger.INTERVAL_MS,
+                        ledger.rulesHeight,
+                        WINDOW_BATCHES * TestLedger.INTERVAL_MS,
                         1,
                         List.of(new NetworkFacts.CommitteeFacts(0, 3, operatorKeys)))
                 .writeTo(directory);
@@ -88,8 +91,12 @@ final class TestHistory {
     }
 
     TestSpend createSpend(TestLock lock, long offset, long amount) {
+        return createSpend(lock, offset, amount, merchant);
+    }
+
+    TestSpend createSpend(TestLock lock, long offset, long amount, TestKey payee) {
         byte[] paymentId = encodeFields(7, TestEncoder.encodeLong(random.nextLong()), new byte[8]);
-        byte[] bytes = encodeFields(1, lock.owner(), 0, 1, lock.id(), offset, amount, 1, merchant, paymentId);
+        byte[] bytes = encodeFields(1, lock.owner(), 0, 1, lock.id(), offset, amount, 1, payee, paymentId);
         return new TestSpend(
                 lock.owner(), SpendFields.read(ByteBuffer.wrap(bytes), hasher).id(), amount, bytes);
     }
@@ -124,6 +131,12 @@ final class TestHistory {
     void reclaimLock(TestLock lock, long amount) {
         ledger.addEntry(9, lock.id(), lock.owner(), amount);
         ledger.addEntry(32, lock.owner(), amount);
+    }
+
+    /** Seals the open batch, and opens the first one under rules version 2. */
+    void startRulesVersion2() throws GeneralSecurityException {
+        ledger.sealBatch();
+        ledger.rulesHeight = ledger.getOpenHeight();
     }
 
     void sealUntilOpen(long height) throws GeneralSecurityException {

@@ -35,6 +35,9 @@ final class TestLedger {
     final List<byte[]> headers = new ArrayList<>();
 
     final List<byte[]> pages = new ArrayList<>();
+    /** The first batch under rules version 2, or 0. */
+    long rulesHeight;
+
     Bytes32 previousHash = Bytes32.ZERO;
     UnaryOperator<Totals> totalsCorruption = UnaryOperator.identity();
 
@@ -52,6 +55,10 @@ final class TestLedger {
         return headers.size();
     }
 
+    boolean hasRulesVersion2() {
+        return rulesHeight > 0 && getOpenHeight() >= rulesHeight;
+    }
+
     void addEntry(int tag, Object... fields) {
         byte[] entry = encodeFields(tag, encodeFields(fields));
         (tag < LedgerEntry.FIRST_CREDIT_TAG ? operations : credits).writeBytes(encodeFields(entry.length, entry));
@@ -61,7 +68,7 @@ final class TestLedger {
         byte[] page = encodeFields(operations.toByteArray(), credits.toByteArray());
         operations.reset();
         credits.reset();
-        BatchReplay replay = new BatchReplay(NETWORK_ID, totals);
+        BatchReplay replay = new BatchReplay(NETWORK_ID, totals, hasRulesVersion2());
         replay.applyPage(ByteBuffer.wrap(page));
         Summary summary = replay.finishSummary();
         totals = totalsCorruption.apply(summary.totals());

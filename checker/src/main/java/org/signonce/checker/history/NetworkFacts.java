@@ -9,6 +9,8 @@ import java.util.List;
 /**
  * The public parameters of the network under test, stored as {@code facts.json} in a history directory. Keys and IDs
  * are the hexadecimal form of their wire encoding.
+ *
+ * @param rulesHeight the first batch under rules version 2, or 0 if there is none
  */
 public record NetworkFacts(
         String networkId,
@@ -17,6 +19,8 @@ public record NetworkFacts(
         long batchIntervalMs,
         int confirmationDepth,
         long settlementMarginMs,
+        long rulesHeight,
+        long reversalWindowMs,
         int ledgerPartitionCount,
         List<CommitteeFacts> committees) {
     private static final String FILE_NAME = "facts.json";
@@ -31,6 +35,15 @@ public record NetworkFacts(
     public void writeTo(Path historyDirectory) throws IOException {
         Files.createDirectories(historyDirectory);
         new ObjectMapper().writeValue(historyDirectory.resolve(FILE_NAME).toFile(), this);
+    }
+
+    public boolean hasRulesVersion2(long height) {
+        return rulesHeight > 0 && height >= rulesHeight;
+    }
+
+    /** Returns a lower bound on the last batch of the reversal window of a payment in batch {@code height}. */
+    public long getMinReleaseHeight(long height) {
+        return height + reversalWindowMs / batchIntervalMs;
     }
 
     public long getLedgerTimeMs(long height) {

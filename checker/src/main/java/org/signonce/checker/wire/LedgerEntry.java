@@ -46,15 +46,42 @@ public sealed interface LedgerEntry {
 
     record BondRelease(Bytes32 operationId, Bytes32 operator, long amount) implements LedgerEntry {}
 
+    record GenesisBond(Bytes32 payer, Bytes32 operator, long amount) implements LedgerEntry {}
+
+    /** The coins of one lock that paid a part of a spend that overlaps settled coins. */
+    record PartialPayment(Bytes32 spendId, Bytes32 account, List<SpendFields.Range> coins) implements LedgerEntry {
+        public long sumAmount() {
+            return coins.stream()
+                    .mapToLong(range -> range.end() - range.start())
+                    .sum();
+        }
+    }
+
+    record BondReturn(Bytes32 operationId, Bytes32 operator, Bytes32 payer, long amount) implements LedgerEntry {}
+
+    record ClaimRefund(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount) implements LedgerEntry {}
+
     record AccountCredit(Bytes32 account, long amount) implements LedgerEntry {}
 
     record LockCredit(LockFields lock) implements LedgerEntry {}
 
-    record BondCredit(Bytes32 operator, long amount) implements LedgerEntry {}
+    record ReservedCredit(Bytes32 account, long amount, long releaseHeight) implements LedgerEntry {}
+
+    /** {@code payer} is {@link Bytes32#ZERO} under rules version 1. */
+    record BondCredit(Bytes32 operator, Bytes32 payer, long amount) implements LedgerEntry {}
+
+    record FundedRefund(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount, long releaseHeight)
+            implements LedgerEntry {}
 
     record RefundRequest(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount) implements LedgerEntry {}
 
-    record Claim(Bytes32 spendId, Bytes32 payee, long amount) implements LedgerEntry {}
+    /** A claim of rules version 1 has priority. */
+    record Claim(Bytes32 spendId, Bytes32 payee, long amount, List<Bytes32> operators, boolean isPriority)
+            implements LedgerEntry {}
+
+    record ClaimPromotion(Bytes32 spendId) implements LedgerEntry {}
+
+    record Policy(int minQuorumOverlap, long minBond) implements LedgerEntry {}
 
     record ClaimCancellation(Bytes32 spendId) implements LedgerEntry {}
 
@@ -62,8 +89,8 @@ public sealed interface LedgerEntry {
 
     record CommitteeRegistration(int committeeId, List<Bytes32> operators, int threshold) implements LedgerEntry {}
 
-    /** A registration that no check depends on. */
-    record OtherRegistration() implements LedgerEntry {}
+    /** A registration or a notice that no check depends on. */
+    record Ignored() implements LedgerEntry {}
 
     /** Decodes an entry without its length prefix. */
     static LedgerEntry read(ByteBuffer in, DomainHasher hasher) {
@@ -81,15 +108,37 @@ public sealed interface LedgerEntry {
             case 9 -> new Reclaim(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
             case 10 -> new ClaimPayment(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
             case 11 -> new BondRelease(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
+            case 12 -> new GenesisBond(Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 13 -> new PartialPayment(Bytes32.readHash(in), Bytes32.readKey(in), readRanges(in));
+            case 14 -> new BondReturn(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 15 -> new ClaimRefund(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
             case 32 -> new AccountCredit(Bytes32.readKey(in), readAmount(in));
             case 33 -> new LockCredit(LockFields.read(in, hasher));
-            case 34 -> new BondCredit(Bytes32.readKey(in), readAmount(in));
+            case 34 -> new BondCredit(Bytes32.readKey(in), Bytes32.ZERO, readAmount(in));
             case 35 ->
                 new RefundRequest(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
-            case 36 -> new Claim(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
+            case 36, 43 ->
+                new Claim(
+                        Bytes32.readHash(in),
+                        Bytes32.readKey(in),
+                        readAmount(in),
+                        readKeys(in),
+                        tag == 36 || in.get() == 1);
             case 37 -> new ClaimCancellation(Bytes32.readHash(in));
             case 38 -> readConviction(in, hasher);
             case 39 -> readRegistration(in);
+            case 40 -> new ReservedCredit(Bytes32.readKey(in), readAmount(in), Wire.readVarint(in));
+            case 41 -> new BondCredit(Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 42 ->
+                new FundedRefund(
+                        Bytes32.readHash(in),
+                        Bytes32.readKey(in),
+                        Bytes32.readKey(in),
+                        readAmount(in),
+                        Wire.readVarint(in));
+            case 44 -> new ClaimPromotion(Bytes32.readHash(in));
+            case 45, 46, 48 -> new Ignored();
+            case 47 -> new Policy(Wire.readIntVarint(in), readAmount(in));
             default -> throw new IllegalArgumentException("unknown ledger entry tag " + tag);
         };
     }
@@ -107,13 +156,29 @@ public sealed interface LedgerEntry {
         Bytes32.readKey(in); // The signer.
         int registerCommitteeTag = 11;
         if (in.get() != registerCommitteeTag) {
-            return new OtherRegistration();
+            return new Ignored();
         }
-        int committeeId = Wire.readIntVarint(in);
-        List<Bytes32> operators = new ArrayList<>();
+        return new CommitteeRegistration(Wire.readIntVarint(in), readKeys(in), Wire.readIntVarint(in));
+    }
+
+    private static List<Bytes32> readKeys(ByteBuffer in) {
+        List<Bytes32> keys = new ArrayList<>();
         for (int remaining = Wire.readIntVarint(in); remaining > 0; remaining--) {
-            operators.add(Bytes32.readKey(in));
+            keys.add(Bytes32.readKey(in));
         }
-        return new CommitteeRegistration(committeeId, operators, Wire.readIntVarint(in));
+        return keys;
+    }
+
+    /** Reads a lock ID and an interval set. */
+    private static List<SpendFields.Range> readRanges(ByteBuffer in) {
+        Bytes32 lockId = Bytes32.readHash(in);
+        List<SpendFields.Range> ranges = new ArrayList<>();
+        long end = 0;
+        for (int remaining = Wire.readIntVarint(in); remaining > 0; remaining--) {
+            long start = end + Wire.readVarint(in);
+            end = start + Wire.readVarint(in);
+            ranges.add(new SpendFields.Range(lockId, start, end));
+        }
+        return ranges;
     }
 }

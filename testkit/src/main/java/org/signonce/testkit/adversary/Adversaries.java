@@ -24,6 +24,7 @@ public final class Adversaries {
                         new PartialOverlapScenario(cheating.partialOverlaps()),
                         new MisnamedReversalScenario(cheating.misnamedReversals()),
                         new ResubmissionScenario(cheating.resubmissions()),
+                        new WithdrawalScenario(cheating.withdrawals()),
                         new FallbackScenario(cheating.fallback()))
                 .filter(PeriodicScenario::isEnabled)
                 .collect(Collectors.toCollection(ArrayList::new));

@@ -19,6 +19,7 @@ public record CheatingSpec(
         PartialOverlaps partialOverlaps,
         Rate misnamedReversals,
         Rate resubmissions,
+        Rate withdrawals,
         Fallback fallback) {
     private static final long MAX_DELAY_MS = 3_600_000;
 
@@ -41,6 +42,7 @@ public record CheatingSpec(
                     /* claimTimeoutMillis= */ 0),
             new CoinReuse(0, /* delayMillis= */ 5_000, /* burstIntervalMillis= */ 0),
             new PartialOverlaps(0, /* burstIntervalMillis= */ 10_000, /* claimTimeoutMillis= */ 0),
+            new Rate(0),
             new Rate(0),
             new Rate(0),
             new Fallback(0, /* leadBatches= */ 10, /* massExpiryLockCount= */ 0));

@@ -6,7 +6,6 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentRequest;
-import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.testkit.adversary.TargetTerminal.Purchase;
 
 /**
@@ -66,7 +65,7 @@ final class ReplayScenario extends PeriodicScenario {
         boolean isAcknowledged = false;
         for (int attempt = 0; attempt < MAX_REFUND_ATTEMPTS && !isAcknowledged; attempt++) {
             Thread.sleep(attempt * 200L);
-            isAcknowledged = attacker.getTerminal().refundPayment(spend, 1).state() == SettlementOutcome.State.REFUNDED;
+            isAcknowledged = attacker.getTerminal().refundPayment(spend, 1).refusal() == null;
         }
         attacker.getTerminal().refundPayment(spend, 1);
         attacker.getTerminal().refundPayment(spend, 2);

@@ -17,6 +17,7 @@ import org.signonce.cluster.Role;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.codec.Encodable;
@@ -153,7 +154,8 @@ final class LedgerRecorder {
         return ledger.runCall((client, callback) -> client.exportBatch(partition, height, cursor, callback));
     }
 
-    private NetworkFacts createFacts() {
+    private NetworkFacts createFacts() throws InterruptedException {
+        NetworkPolicy policy = ledger.runCall((client, callback) -> client.getPolicy(partitions.getFirst(), callback));
         NetworkParameters parameters = directory.parameters();
         return new NetworkFacts(
                 formatHex(parameters.networkId()),
@@ -162,6 +164,8 @@ final class LedgerRecorder {
                 parameters.batchIntervalMillis(),
                 parameters.confirmationDepth(),
                 parameters.getSettlementMarginMillis(),
+                policy.rulesHeight(),
+                policy.reversalWindowMillis(),
                 directory.ledgerPartitions().size(),
                 directory.committees().stream()
                         .map(committee -> new NetworkFacts.CommitteeFacts(
