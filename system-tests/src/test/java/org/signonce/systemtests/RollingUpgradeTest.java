@@ -1,0 +1,134 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.local.Directories;
+import org.signonce.cluster.local.LocalCluster;
+import org.signonce.testkit.bench.BenchOptions;
+import org.signonce.testkit.bench.BenchRun;
+import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.load.WorkerShare;
+import org.signonce.testkit.report.BenchReport;
+import org.signonce.testkit.report.ReportBuilder;
+import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.workload.WorkloadFile;
+
+/**
+ * Replaces every node of a cluster of the previous release, one at a time and in a seeded random order. A terminal of that
+ * release pays throughout. So do checked benchmark runs with conflict probes, as many as the upgrade takes.
+ */
+class RollingUpgradeTest {
+    private static final long ORDER_SEED = Long.getLong("signonce.seed", 1);
+    private static final String TOPOLOGY = "{\"batch_interval_millis\": 1000, \"shards_per_committee\": 2}";
+    private static final String WORKLOAD = """
+            {
+              "traffic": {
+                "phases": [{"rate_per_second": 40, "duration_seconds": %d}], "warmup_seconds": 0,
+                "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
+                "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
+              },
+              "cheating": {"conflict_probes": {"rate_per_second": 10}}
+            }""";
+
+    private final Path directory = Path.of("target", "clusters", "RollingUpgradeTest").toAbsolutePath();
+    private final Path clusterDirectory = directory.resolve("cluster");
+    private int runCount;
+
+    @Test
+    @Timeout(45 * 60)
+    void everyNodeIsReplacedUnderLoadWithoutAViolationOrAFailedPayment() throws Exception {
+        Release release = Release.build();
+        Directories.deleteRecursively(directory);
+        Path topologyFile = Files.writeString(Files.createDirectories(directory).resolve("topology.json"), TOPOLOGY);
+        release.runCommand(directory, "cluster", "up", "--cluster", clusterDirectory, "--topology", topologyFile);
+        try (LocalCluster cluster = LocalCluster.attach(clusterDirectory)) {
+            cluster.takeOwnership();
+            try (var program = new TapProgramRunner(release, cluster.getDeployment(), directory)) {
+                List<NodeSpec> nodes = new ArrayList<>(cluster.getDeployment().nodes());
+                Collections.shuffle(nodes, new Random(ORDER_SEED));
+                Queue<NodeSpec> remainingNodes = new ArrayDeque<>(nodes);
+                while (!remainingNodes.isEmpty()) {
+                    runCheckedLoad(45, new UpgradeScenario(cluster, remainingNodes, program, release));
+                }
+                runCheckedLoad(5, new UpgradeScenario(cluster, remainingNodes, program, release));
+
+                program.assertTapsSettled();
+            }
+        }
+        Directories.deleteRecursively(directory);
+    }
+
+    private void runCheckedLoad(int durationSeconds, Scenario scenario) throws Exception {
+        var options = new BenchOptions(
+                Files.createDirectories(directory.resolve("run-" + runCount++)),
+                clusterDirectory,
+                new WorkerShare(0, 1),
+                null,
+                _ -> {});
+        var workload = WorkloadFile.parse("workload", WORKLOAD.formatted(durationSeconds), WorkloadFile.Overrides.NONE);
+        BenchReport report = new ReportBuilder(List.of(BenchRun.runWorkload(workload, options, List.of(scenario))))
+                .buildReport(List.of(), List.of());
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.unsettled()).isZero();
+        assertThat(report.accepted()).as(report.formatText()).isPositive().isEqualTo(report.attempted());
+        assertThat(report.conflictProbes()).isPositive();
+    }
+
+    /** Restarts nodes on the current code until the run's load ends. The run drains only when the program has stopped. */
+    private final class UpgradeScenario implements Scenario {
+        private final LocalCluster cluster;
+        private final Queue<NodeSpec> remainingNodes;
+        private final TapProgramRunner program;
+        private final Release release;
+        private RunContext context;
+        private RunContext.RunningTask task;
+        private volatile boolean isStopping;
+
+        UpgradeScenario(LocalCluster cluster, Queue<NodeSpec> remainingNodes, TapProgramRunner program, Release release) {
+            this.cluster = cluster;
+            this.remainingNodes = remainingNodes;
+            this.program = program;
+            this.release = release;
+        }
+
+        @Override
+        public void prepare(RunContext runContext) throws Exception {
+            context = runContext;
+            program.start(release.getClassPath());
+            program.waitForMoreTaps(20);
+        }
+
+        @Override
+        public void start() {
+            task = context.startTask(() -> {
+                while (!isStopping && !remainingNodes.isEmpty()) {
+                    NodeSpec node = remainingNodes.remove();
+                    long releasedPid = cluster.findProcess(node).orElseThrow().pid();
+                    CommandResult.runCommand("cluster", "restart", node.name(), "--cluster", clusterDirectory)
+                            .requireSuccess();
+                    assertThat(cluster.findProcess(node).orElseThrow().pid()).isNotEqualTo(releasedPid);
+                }
+            });
+        }
+
+        @Override
+        public void stop() throws Exception {
+            isStopping = true;
+            task.await();
+            program.waitForMoreTaps(20);
+            program.stop();
+        }
+    }
+}

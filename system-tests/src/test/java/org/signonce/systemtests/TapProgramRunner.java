@@ -1,0 +1,116 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.systemtests.ClusterExtension.waitUntil;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.signonce.client.Ledger;
+import org.signonce.client.Wallet;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.local.JvmOptions;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** A wallet, a merchant and a terminal that the previous release has created, and the {@link TapProgram} that uses them. */
+final class TapProgramRunner implements AutoCloseable {
+    private static final long FUNDS = 10_000_000;
+    private static final Path SOURCE_FILE = Path.of("src/test/java/org/signonce/systemtests/TapProgram.java");
+
+    private final Deployment deployment;
+    private final Path directory;
+    private final Path logFile;
+    private final PublicKey merchant;
+    private Process process;
+
+    TapProgramRunner(Release release, Deployment deployment, Path directory) throws Exception {
+        this.deployment = deployment;
+        this.directory = directory;
+        this.logFile = directory.resolve("taps.log");
+        Path cluster = deployment.directory();
+        release.runCommand(directory, "wallet", "create", "--cluster", cluster, "-w", "wallet");
+        release.runCommand(directory, "wallet", "fund", "-w", "wallet", "--issue", "--amount", FUNDS);
+        release.runCommand(directory, "merchant", "create", "--cluster", cluster, "--key-file", "merchant.key");
+        merchant = Wallet.readKey(directory.resolve("merchant.key")).getPublicKey();
+        release.runCommand(
+                directory,
+                "merchant",
+                "api-key",
+                "--cluster",
+                cluster,
+                "--merchant",
+                merchant,
+                "--terminal",
+                1,
+                "--write",
+                "terminal.key");
+    }
+
+    /** Starts the program with the SDK on {@code classPath}. */
+    void start(String classPath) throws IOException {
+        // In a directory of its own, the source launcher finds no other source to compile.
+        Path sourceFile = directory.resolve("source/org/signonce/systemtests/TapProgram.java");
+        Files.createDirectories(sourceFile.getParent());
+        Files.write(sourceFile, Files.readAllBytes(SOURCE_FILE));
+        process = new ProcessBuilder(
+                        JvmOptions.getJavaExecutable(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        classPath,
+                        sourceFile.toString(),
+                        deployment.getNetworkFile().toString(),
+                        "wallet",
+                        "terminal.key",
+                        "terminal")
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(logFile.toFile()))
+                .start();
+    }
+
+    void waitForMoreTaps(int count) throws Exception {
+        int expectedCount = listTaps("").size() + count;
+        waitUntil(
+                "the program makes more taps",
+                () -> !process.isAlive() || listTaps("").size() >= expectedCount);
+        assertThat(process.isAlive()).as(Files.readString(logFile)).isTrue();
+    }
+
+    /** Ends the program once it has reversed its cancelled taps. */
+    void stop() throws Exception {
+        process.getOutputStream().write('\n');
+        process.getOutputStream().flush();
+        assertThat(process.waitFor()).as(Files.readString(logFile)).isZero();
+    }
+
+    /** Asserts that no tap failed, that the merchant holds exactly the accepted ones, and that the others cost nothing. */
+    void assertTapsSettled() throws Exception {
+        assertThat(listTaps("failed")).isEmpty();
+        assertThat(listTaps("cancelled")).isNotEmpty();
+        long paidAmount = listTaps("accepted").size() * TapProgram.PRICE;
+        long returnedAmount = listTaps("cancelled").size() * TapProgram.PRICE;
+        PublicKey owner = Wallet.readKey(directory.resolve("wallet").resolve(Wallet.KEY_FILE_NAME))
+                .getPublicKey();
+        try (Ledger ledger = Ledger.connect(deployment.readNetworkDirectory())) {
+            waitUntil(
+                    "the merchant holds %d and the shopper's account %d".formatted(paidAmount, returnedAmount),
+                    () -> ledger.getAccount(merchant).balance() == paidAmount
+                            && ledger.getAccount(owner).balance() == returnedAmount);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (process != null) {
+            process.destroyForcibly();
+        }
+    }
+
+    private List<String> listTaps(String outcome) throws IOException {
+        return Files.readAllLines(logFile).stream()
+                .filter(line -> line.startsWith("tap " + outcome))
+                .toList();
+    }
+}
