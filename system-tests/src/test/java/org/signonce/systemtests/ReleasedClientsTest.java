@@ -37,7 +37,8 @@ class ReleasedClientsTest {
                 CLUSTER.getDeployment().directory());
         release.runCommand(directory, "wallet", "fund", "-w", wallet, "--issue", "--amount", 1_000);
 
-        assertThat(release.runCommand(directory, "wallet", "pay", "-w", wallet, "--amount", 280, "--timeout-ms", 20_000))
+        assertThat(release.runCommand(
+                        directory, "wallet", "pay", "-w", wallet, "--amount", 280, "--timeout-ms", 20_000))
                 .contains("Accepted 280", "720 left");
         assertThat(CommandResult.runCommand("wallet", "pay", "-w", wallet, "--amount", 100, "--timeout-ms", 20_000)
                         .requireSuccess()

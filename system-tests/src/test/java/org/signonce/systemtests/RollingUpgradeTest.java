@@ -41,7 +41,8 @@ class RollingUpgradeTest {
               "cheating": {"conflict_probes": {"rate_per_second": 10}}
             }""";
 
-    private final Path directory = Path.of("target", "clusters", "RollingUpgradeTest").toAbsolutePath();
+    private final Path directory =
+            Path.of("target", "clusters", "RollingUpgradeTest").toAbsolutePath();
     private final Path clusterDirectory = directory.resolve("cluster");
     private int runCount;
 
@@ -96,7 +97,8 @@ class RollingUpgradeTest {
         private RunContext.RunningTask task;
         private volatile boolean isStopping;
 
-        UpgradeScenario(LocalCluster cluster, Queue<NodeSpec> remainingNodes, TapProgramRunner program, Release release) {
+        UpgradeScenario(
+                LocalCluster cluster, Queue<NodeSpec> remainingNodes, TapProgramRunner program, Release release) {
             this.cluster = cluster;
             this.remainingNodes = remainingNodes;
             this.program = program;

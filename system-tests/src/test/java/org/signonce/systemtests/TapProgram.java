@@ -36,7 +36,9 @@ final class TapProgram {
                 TapResult result = terminal.submit(
                         tap, wallet.pay(tap.getInvoice()), Duration.ofMillis(isExpectedToFail ? 1 : 20_000));
                 System.out.println(
-                        result.isAccepted() ? "tap accepted" : isExpectedToFail ? "tap cancelled" : "tap failed " + result);
+                        result.isAccepted()
+                                ? "tap accepted"
+                                : isExpectedToFail ? "tap cancelled" : "tap failed " + result);
                 Thread.sleep(20);
             }
             terminal.awaitReversals(Duration.ofMinutes(2));

@@ -9,8 +9,10 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -26,17 +28,23 @@ final class LocalDisk implements Disk, Closeable {
     private static final Set<OpenOption> OPEN_OPTIONS =
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
 
-    /** Closing any descriptor of a file releases the process's POSIX lock, so a second one must never be opened. */
-    private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+    /**
+     * Closing any descriptor of a file releases the process's POSIX lock, so a second one must never be opened. The set holds
+     * file keys, because a bind mount or a rename gives one directory a second real path.
+     */
+    private static final Set<Object> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
     /** The JDK copies a heap buffer through a direct buffer of the same size, which each thread then retains. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
     private final Path directory;
+    private final Object directoryKey;
     private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
 
-    private LocalDisk(Path directory) {
+    private LocalDisk(Path directory) throws IOException {
         this.directory = directory;
+        this.directoryKey = Objects.requireNonNullElse(
+                Files.readAttributes(directory, BasicFileAttributes.class).fileKey(), directory);
     }
 
     static LocalDisk lockDirectory(Path path) throws IOException {
@@ -44,7 +52,7 @@ final class LocalDisk implements Disk, Closeable {
             throw new MissingDataException("data directory %s does not exist; run init first".formatted(path));
         }
         LocalDisk disk = new LocalDisk(path.toRealPath());
-        if (LOCKED_DIRECTORIES.add(disk.directory)) {
+        if (LOCKED_DIRECTORIES.add(disk.directoryKey)) {
             boolean isLocked = false;
             try {
                 isLocked = disk.openChannel(LOCK_FILE_NAME).tryLock() != null;
@@ -114,7 +122,7 @@ final class LocalDisk implements Disk, Closeable {
                 channel.close();
             }
         } finally {
-            LOCKED_DIRECTORIES.remove(directory);
+            LOCKED_DIRECTORIES.remove(directoryKey);
         }
     }
 

@@ -74,6 +74,18 @@ class ProductionEnvironmentTest {
     }
 
     @Test
+    void shouldRefuseALockedDataDirectoryUnderAnotherRealPath() throws IOException {
+        Path original = Files.createDirectory(directory.resolve("original"));
+        try (ProductionEnvironment _ =
+                createBuilder().openDataDirectory(original).build()) {
+            Path renamed = Files.move(original, directory.resolve("renamed"));
+            assertThatThrownBy(createBuilder().openDataDirectory(renamed)::build)
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining("locked");
+        }
+    }
+
+    @Test
     void shouldHaltOnADiskErrorWithoutRunningTheCallback() {
         try (ProductionEnvironment environment =
                 createBuilder().openDataDirectory(directory).build()) {
