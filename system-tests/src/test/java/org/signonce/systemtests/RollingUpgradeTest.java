@@ -34,7 +34,7 @@ class RollingUpgradeTest {
     private static final String WORKLOAD = """
             {
               "traffic": {
-                "phases": [{"rate_per_second": 40, "duration_seconds": %d}], "warmup_seconds": 0,
+                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0,
                 "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
                 "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
               },
@@ -77,7 +77,8 @@ class RollingUpgradeTest {
                 new WorkerShare(0, 1),
                 null,
                 _ -> {});
-        var workload = WorkloadFile.parse("workload", WORKLOAD.formatted(durationSeconds), WorkloadFile.Overrides.NONE);
+        var workload =
+                WorkloadFile.parse("workload", WORKLOAD, new WorkloadFile.Overrides(null, durationSeconds, null));
         BenchReport report = new ReportBuilder(List.of(BenchRun.runWorkload(workload, options, List.of(scenario))))
                 .buildReport(List.of(), List.of());
 
