@@ -1,0 +1,189 @@
+package org.signonce.simulator.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.NamedReversal;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendDetails;
+import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.Handler;
+import org.signonce.simulator.guarantor.Decorators;
+
+/** Shows that the monitor of each rule can fail: with a defect in the nodes' network, some seed violates that rule. */
+class RuleMutationTest {
+    private static final int MAX_SEEDS = 20;
+
+    private static final Scenario.Settings SETTINGS =
+            new Scenario.Settings(2, 1, 1, Scenario.LONG_LOCK_LIFETIME_MILLIS, 5_000, /* hasSmallBonds= */ true, false);
+    private static final Scenario HONEST =
+            new Scenario(new Scenario.Operators(3, 3, 1, 0, Scenario.Behaviour.HONEST), SETTINGS, List.of(), 300);
+    private static final Scenario EQUIVOCATING = HONEST.withQuorum(2, 3).withColluders(1);
+
+    private record Mutant(Scenario scenario, Consumer<Testbed> defect) {}
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldFindTheViolationOfEachRule(Rule rule) {
+        Mutant mutant = createMutant(rule);
+        List<String> failures = new ArrayList<>();
+
+        for (int seed = 0; seed < MAX_SEEDS && failures.stream().noneMatch(failure -> failure.contains(rule + ":")); seed++) {
+            try {
+                NetworkSimulation.runScenario(seed, _ -> mutant.scenario(), mutant.defect());
+            } catch (AssertionError failure) {
+                failures.add(failure.getMessage());
+            }
+        }
+
+        assertThat(failures).anyMatch(failure -> failure.contains(rule + ":"));
+    }
+
+    private static Mutant createMutant(Rule rule) {
+        return switch (rule) {
+            case PAID_IN_FULL -> new Mutant(HONEST, testbed -> withholdLockPayments(testbed, Outcome.SETTLED));
+            case COMMITTEE_POLICY -> new Mutant(HONEST, RuleMutationTest::ignorePolicyChanges);
+            case SETTLED_COINS -> new Mutant(EQUIVOCATING, RuleMutationTest::dropSpendFeed);
+            case RESERVE -> new Mutant(HONEST, RuleMutationTest::approveUncoveredTransfers);
+            case FUNDED_REFUND -> new Mutant(HONEST, RuleMutationTest::acknowledgeUncoveredRefunds);
+            case NAMED_REVERSAL -> new Mutant(HONEST, RuleMutationTest::ignoreNamedTap);
+            case FINAL_REVERSAL -> new Mutant(HONEST, RuleMutationTest::voteWithoutMarking);
+            case PARTIAL_PAYMENT -> new Mutant(EQUIVOCATING, testbed -> withholdLockPayments(testbed, Outcome.CLAIMED));
+            case CLAIM_RANK -> new Mutant(EQUIVOCATING, RuleMutationTest::hideAcquirerIdentity);
+            case STORED_CONVICTIONS -> new Mutant(EQUIVOCATING, RuleMutationTest::hideConvictions);
+            case NO_STRANDED_COINS -> new Mutant(HONEST.withFaults(FaultKind.KILL), RuleMutationTest::dropWalletSpends);
+        };
+    }
+
+    private static void withholdLockPayments(Testbed testbed, Outcome outcome) {
+        rewriteResponses(testbed, LedgerMethods.GET_SPEND_DETAILS, page -> page.stream()
+                .map(details -> details.status().certificate() == null || details.status().certificate().outcome() != outcome || details.status().reversal() != null
+                        ? details
+                        : new SpendDetails(
+                                details.status(),
+                                0,
+                                details.bondPaidAmount(),
+                                details.outstandingAmount() + details.lockPaidAmount(),
+                                details.isPriorityClaim(),
+                                details.returnedAmount(),
+                                details.refunds(),
+                                details.reservedUntilHeight()))
+                .toList());
+        // A withdrawal of such a payment would be reported first, as one from its reserve.
+        rewriteResponses(testbed, LedgerMethods.GET_ACCOUNT_DETAILS, account ->
+                new AccountDetails(new AccountStatus(0, 0, account.status().reversalKey()), 0, 0, account.creditedHeight()));
+    }
+
+    private static void ignorePolicyChanges(Testbed testbed) {
+        approveWithoutEffect(testbed, operation ->
+                operation instanceof Operation.SetMinBond || operation instanceof Operation.SetMinQuorumOverlap);
+    }
+
+    private static void approveUncoveredTransfers(Testbed testbed) {
+        approveWithoutEffect(testbed, Operation.Transfer.class::isInstance);
+    }
+
+    private static void dropSpendFeed(Testbed testbed) {
+        testbed.simulation.getNetwork().dropMessages(message -> message.hasMethod(SpendFeedMethods.READ_SPEND_FEED));
+    }
+
+    private static void acknowledgeUncoveredRefunds(Testbed testbed) {
+        rewriteResponses(testbed, GatewayMethods.REFUND_PAYMENTS, outcomes -> outcomes.stream()
+                .map(outcome -> outcome.refusal() == RefusalCode.INSUFFICIENT_FUNDS
+                        ? SettlementOutcome.ofState(SettlementOutcome.State.REFUNDED)
+                        : outcome)
+                .toList());
+    }
+
+    private static void ignoreNamedTap(Testbed testbed) {
+        wrapHandler(testbed, GatewayMethods.REVERSE_PAYMENTS, handler -> (caller, reversals, responder) -> handler.handle(
+                caller,
+                reversals.stream().map(named -> NamedReversal.ofCheckedSpend(named.request(), named.awaitsFinality())).toList(),
+                responder));
+    }
+
+    private static void voteWithoutMarking(Testbed testbed) {
+        testbed.environmentDecorator = (_, environment) -> {
+            List<Handler<VoteRequest, VoteResponse>> voteHandlers = new ArrayList<>();
+            Environment observed = Decorators.wrapHandler(environment, GuarantorMethods.VOTE, handler -> {
+                voteHandlers.add(handler);
+                return handler;
+            });
+            return Decorators.wrapHandler(observed, GuarantorMethods.MARK_REVERSED, _ -> (caller, request, responder) ->
+                    voteHandlers.getFirst().handle(caller, request.voteRequest(), responder));
+        };
+    }
+
+    private static void hideAcquirerIdentity(Testbed testbed) {
+        wrapHandler(testbed, LedgerMethods.SUBMIT_CERTIFICATES, handler -> (caller, bundle, responder) ->
+                handler.handle(new Caller(null, null, caller.connectionId()), bundle, responder));
+    }
+
+    private static void hideConvictions(Testbed testbed) {
+        testbed.simulation.getNetwork().dropMessages(message ->
+                message.hasMethod(WatchtowerMethods.READ_FEED) && message.source().organization().equals(Testbed.ACQUIRER));
+        rewriteResponses(testbed, LedgerMethods.GET_REGISTRY, registry ->
+                new Registry(registry.committees(), registry.retiredCommitteeIds(), registry.joinedOperators(), List.of()));
+    }
+
+    /** A wallet then cannot recover a tap that no terminal stored. */
+    private static void dropWalletSpends(Testbed testbed) {
+        testbed.simulation.getNetwork().dropMessages(message ->
+                message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS) && message.source().host().startsWith("wallet"));
+    }
+
+    /** Answers each submission of one matching operation with a valid receipt, and discards it. */
+    private static void approveWithoutEffect(Testbed testbed, Predicate<Operation> condition) {
+        wrapHandler(testbed, LedgerMethods.SUBMIT_OPERATIONS, handler -> (caller, submission, responder) -> {
+            List<SignedOperation> operations;
+            try {
+                operations = SignedOperation.LIST_CODEC.decode(testbed.networkId, submission);
+            } catch (DecodeException _) {
+                operations = List.of();
+            }
+            if (operations.size() != 1 || !condition.test(operations.getFirst().operation())) {
+                handler.handle(caller, submission, responder);
+                return;
+            }
+            responder.respond(Receipt.sign(
+                    testbed.networkId,
+                    Receipt.hashSubmission(testbed.networkId, submission),
+                    List.of(new Decision(Outcome.APPLIED, 1)),
+                    testbed.ledgerKey));
+        });
+    }
+
+    private static <Q, R> void wrapHandler(Testbed testbed, Method<Q, R> method, UnaryOperator<Handler<Q, R>> decorator) {
+        testbed.environmentDecorator = testbed.environmentDecorator.andThen(environment -> Decorators.wrapHandler(environment, method, decorator));
+    }
+
+    private static <Q, R> void rewriteResponses(Testbed testbed, Method<Q, R> method, UnaryOperator<R> rewriter) {
+        testbed.environmentDecorator = testbed.environmentDecorator.andThen(environment -> Decorators.rewriteResponses(environment, method, rewriter));
+    }
+}
