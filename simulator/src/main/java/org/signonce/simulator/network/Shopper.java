@@ -19,7 +19,7 @@ import org.signonce.runtime.rpc.CallFailedException;
 
 /** An honest owner whose wallets fund, renew and reclaim by themselves. */
 final class Shopper {
-    static final long INITIAL_FUNDS = 20_000;
+    static final long INITIAL_FUNDS = 60_000;
     private static final long MAX_PRICE = 300;
 
     /** How the owner keeps its wallet. Only a wallet that is intact knows every range that its key has signed. */
