@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.Decision;
@@ -77,6 +78,10 @@ public final class BlockingLedger {
 
     public SpendStatus getSpendStatus(Spend spend) {
         return awaitResult(callback -> ledger.getSpendStatus(spend, callback));
+    }
+
+    public AccountDetails getAccountDetails(PublicKey account) {
+        return awaitResult(callback -> ledger.getAccountDetails(account, callback));
     }
 
     List<SpendDetails> getSpendDetails(List<Spend> spends) {

@@ -140,6 +140,10 @@ class StoredDataTest {
         assertThat(ledger.getSpendStatus(payments.getLast().spend()).reversal()).isNotNull();
         checkSignedRanges(network, client, accepted);
         assertThat(network.sell(PRICE).result().isAccepted()).isTrue();
+        network.simulation.runFor(Duration.ofSeconds(3));
+        // Only the current rules reserve a payment.
+        assertThat(ledger.getAccountDetails(network.merchantKey.getPublicKey()).reservedAmount())
+                .isGreaterThanOrEqualTo(PRICE);
     }
 
     private static void checkEvidence(StoredNetwork network, Environment client, Evidence expected) {

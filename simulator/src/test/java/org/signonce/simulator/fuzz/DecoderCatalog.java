@@ -28,7 +28,7 @@ import org.signonce.protocol.rpc.Method;
  */
 final class DecoderCatalog {
     /** It has no decoder, and its fields cannot be listed without the Vector API, which the simulator's JVM lacks. */
-    private static final String VECTOR_API_CLASS_FILE = "org/signonce/protocol/crypto/VectorField.class";
+    private static final String VECTOR_API_CLASS_FILE = "org/signonce/ed25519/VectorField.class";
 
     private DecoderCatalog() {}
 

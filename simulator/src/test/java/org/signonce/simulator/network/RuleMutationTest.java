@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -17,6 +16,8 @@ import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
@@ -28,8 +29,6 @@ import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.DecodeException;
-import org.signonce.protocol.api.ledger.AccountDetails;
-import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
@@ -54,7 +53,9 @@ class RuleMutationTest {
         Mutant mutant = createMutant(rule);
         List<String> failures = new ArrayList<>();
 
-        for (int seed = 0; seed < MAX_SEEDS && failures.stream().noneMatch(failure -> failure.contains(rule + ":")); seed++) {
+        for (int seed = 0;
+                seed < MAX_SEEDS && failures.stream().noneMatch(failure -> failure.contains(rule + ":"));
+                seed++) {
             try {
                 NetworkSimulation.runScenario(seed, _ -> mutant.scenario(), mutant.defect());
             } catch (AssertionError failure) {
@@ -82,27 +83,37 @@ class RuleMutationTest {
     }
 
     private static void withholdLockPayments(Testbed testbed, Outcome outcome) {
-        rewriteResponses(testbed, LedgerMethods.GET_SPEND_DETAILS, page -> page.stream()
-                .map(details -> details.status().certificate() == null || details.status().certificate().outcome() != outcome || details.status().reversal() != null
-                        ? details
-                        : new SpendDetails(
-                                details.status(),
-                                0,
-                                details.bondPaidAmount(),
-                                details.outstandingAmount() + details.lockPaidAmount(),
-                                details.isPriorityClaim(),
-                                details.returnedAmount(),
-                                details.refunds(),
-                                details.reservedUntilHeight()))
-                .toList());
+        rewriteResponses(
+                testbed,
+                LedgerMethods.GET_SPEND_DETAILS,
+                page -> page.stream()
+                        .map(details -> details.status().certificate() == null
+                                        || details.status().certificate().outcome() != outcome
+                                        || details.status().reversal() != null
+                                ? details
+                                : new SpendDetails(
+                                        details.status(),
+                                        0,
+                                        details.bondPaidAmount(),
+                                        details.outstandingAmount() + details.lockPaidAmount(),
+                                        details.isPriorityClaim(),
+                                        details.returnedAmount(),
+                                        details.refunds(),
+                                        details.reservedUntilHeight()))
+                        .toList());
         // A withdrawal of such a payment would be reported first, as one from its reserve.
-        rewriteResponses(testbed, LedgerMethods.GET_ACCOUNT_DETAILS, account ->
-                new AccountDetails(new AccountStatus(0, 0, account.status().reversalKey()), 0, 0, account.creditedHeight()));
+        rewriteResponses(
+                testbed,
+                LedgerMethods.GET_ACCOUNT_DETAILS,
+                account -> new AccountDetails(
+                        new AccountStatus(0, 0, account.status().reversalKey()), 0, 0, account.creditedHeight()));
     }
 
     private static void ignorePolicyChanges(Testbed testbed) {
-        approveWithoutEffect(testbed, operation ->
-                operation instanceof Operation.SetMinBond || operation instanceof Operation.SetMinQuorumOverlap);
+        approveWithoutEffect(
+                testbed,
+                operation -> operation instanceof Operation.SetMinBond
+                        || operation instanceof Operation.SetMinQuorumOverlap);
     }
 
     private static void approveUncoveredTransfers(Testbed testbed) {
@@ -114,18 +125,26 @@ class RuleMutationTest {
     }
 
     private static void acknowledgeUncoveredRefunds(Testbed testbed) {
-        rewriteResponses(testbed, GatewayMethods.REFUND_PAYMENTS, outcomes -> outcomes.stream()
-                .map(outcome -> outcome.refusal() == RefusalCode.INSUFFICIENT_FUNDS
-                        ? SettlementOutcome.ofState(SettlementOutcome.State.REFUNDED)
-                        : outcome)
-                .toList());
+        rewriteResponses(
+                testbed,
+                GatewayMethods.REFUND_PAYMENTS,
+                outcomes -> outcomes.stream()
+                        .map(outcome -> outcome.refusal() == RefusalCode.INSUFFICIENT_FUNDS
+                                ? SettlementOutcome.ofState(SettlementOutcome.State.REFUNDED)
+                                : outcome)
+                        .toList());
     }
 
     private static void ignoreNamedTap(Testbed testbed) {
-        wrapHandler(testbed, GatewayMethods.REVERSE_PAYMENTS, handler -> (caller, reversals, responder) -> handler.handle(
-                caller,
-                reversals.stream().map(named -> NamedReversal.ofCheckedSpend(named.request(), named.awaitsFinality())).toList(),
-                responder));
+        wrapHandler(
+                testbed,
+                GatewayMethods.REVERSE_PAYMENTS,
+                handler -> (caller, reversals, responder) -> handler.handle(
+                        caller,
+                        reversals.stream()
+                                .map(named -> NamedReversal.ofCheckedSpend(named.request(), named.awaitsFinality()))
+                                .toList(),
+                        responder));
     }
 
     private static void voteWithoutMarking(Testbed testbed) {
@@ -135,27 +154,40 @@ class RuleMutationTest {
                 voteHandlers.add(handler);
                 return handler;
             });
-            return Decorators.wrapHandler(observed, GuarantorMethods.MARK_REVERSED, _ -> (caller, request, responder) ->
-                    voteHandlers.getFirst().handle(caller, request.voteRequest(), responder));
+            return Decorators.wrapHandler(
+                    observed,
+                    GuarantorMethods.MARK_REVERSED,
+                    _ -> (caller, request, responder) ->
+                            voteHandlers.getFirst().handle(caller, request.voteRequest(), responder));
         };
     }
 
     private static void hideAcquirerIdentity(Testbed testbed) {
-        wrapHandler(testbed, LedgerMethods.SUBMIT_CERTIFICATES, handler -> (caller, bundle, responder) ->
-                handler.handle(new Caller(null, null, caller.connectionId()), bundle, responder));
+        wrapHandler(
+                testbed,
+                LedgerMethods.SUBMIT_CERTIFICATES,
+                handler -> (caller, bundle, responder) ->
+                        handler.handle(new Caller(null, null, caller.connectionId()), bundle, responder));
     }
 
     private static void hideConvictions(Testbed testbed) {
-        testbed.simulation.getNetwork().dropMessages(message ->
-                message.hasMethod(WatchtowerMethods.READ_FEED) && message.source().organization().equals(Testbed.ACQUIRER));
-        rewriteResponses(testbed, LedgerMethods.GET_REGISTRY, registry ->
-                new Registry(registry.committees(), registry.retiredCommitteeIds(), registry.joinedOperators(), List.of()));
+        testbed.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(WatchtowerMethods.READ_FEED)
+                        && message.source().organization().equals(Testbed.ACQUIRER));
+        rewriteResponses(
+                testbed,
+                LedgerMethods.GET_REGISTRY,
+                registry -> new Registry(
+                        registry.committees(), registry.retiredCommitteeIds(), registry.joinedOperators(), List.of()));
     }
 
     /** A wallet then cannot recover a tap that no terminal stored. */
     private static void dropWalletSpends(Testbed testbed) {
-        testbed.simulation.getNetwork().dropMessages(message ->
-                message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS) && message.source().host().startsWith("wallet"));
+        testbed.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                        && message.source().host().startsWith("wallet"));
     }
 
     /** Answers each submission of one matching operation with a valid receipt, and discards it. */
@@ -179,11 +211,14 @@ class RuleMutationTest {
         });
     }
 
-    private static <Q, R> void wrapHandler(Testbed testbed, Method<Q, R> method, UnaryOperator<Handler<Q, R>> decorator) {
-        testbed.environmentDecorator = testbed.environmentDecorator.andThen(environment -> Decorators.wrapHandler(environment, method, decorator));
+    private static <Q, R> void wrapHandler(
+            Testbed testbed, Method<Q, R> method, UnaryOperator<Handler<Q, R>> decorator) {
+        testbed.environmentDecorator = testbed.environmentDecorator.andThen(
+                environment -> Decorators.wrapHandler(environment, method, decorator));
     }
 
     private static <Q, R> void rewriteResponses(Testbed testbed, Method<Q, R> method, UnaryOperator<R> rewriter) {
-        testbed.environmentDecorator = testbed.environmentDecorator.andThen(environment -> Decorators.rewriteResponses(environment, method, rewriter));
+        testbed.environmentDecorator = testbed.environmentDecorator.andThen(
+                environment -> Decorators.rewriteResponses(environment, method, rewriter));
     }
 }
