@@ -1,5 +1,8 @@
 package org.signonce.gateway;
 
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 
 /**
@@ -9,6 +12,13 @@ import org.signonce.protocol.crypto.SigningKey;
  * @param reversalKey signs reversals; each merchant registers its public key on the ledger
  */
 public record AcquirerSecrets(byte[] tokenSecret, SigningKey reversalKey) {
+    private static final Domain FINGERPRINT_DOMAIN = new Domain("gateway/fingerprint");
+
+    /** Returns a value that only this acquirer's gateways know, and that reveals nothing about the secrets. */
+    long deriveFingerprintSeed(NetworkId networkId) {
+        return networkId.hash(FINGERPRINT_DOMAIN, tokenSecret).word0();
+    }
+
     /** Omits the secrets. */
     @Override
     public String toString() {

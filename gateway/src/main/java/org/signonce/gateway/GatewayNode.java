@@ -1,8 +1,6 @@
 package org.signonce.gateway;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,16 +10,19 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
+import org.signonce.gateway.group.GroupMembership;
+import org.signonce.gateway.group.GroupStateSynchronizer;
+import org.signonce.gateway.group.MerchantRegistry;
+import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
-import org.signonce.gateway.payment.RecentReversals;
-import org.signonce.gateway.payment.ReversalKeyCache;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
+import org.signonce.gateway.settlement.FinalityTracker;
 import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.gateway.settlement.SpendCompleter;
@@ -51,6 +52,8 @@ public final class GatewayNode implements Node {
 
     private record Components(
             Receiver receiver,
+            MerchantRegistry merchants,
+            GroupStateSynchronizer groupState,
             AdmissionControl admission,
             Outbox certificateOutbox,
             Outbox completionOutbox,
@@ -78,7 +81,7 @@ public final class GatewayNode implements Node {
                 .orElseThrow(() -> new IllegalArgumentException(self + " is in none of the gateway groups"));
     }
 
-    /** Creates the logs in an empty data directory. A replacement needs no more, because its peers settle for it. */
+    /** Creates the logs in an empty data directory. A replacement needs no more, because it copies the rest from its peers. */
     public static void initialize(Storage storage) {
         for (OutboxKind kind : OutboxKind.values()) {
             Outbox.initialize(storage, kind);
@@ -88,12 +91,18 @@ public final class GatewayNode implements Node {
     @Override
     public void start() {
         NetworkId networkId = directory.parameters().networkId();
-        List<Endpoint> peers = listPeers();
+        List<Endpoint> members = directory.gatewayGroups().get(groupIndex).members();
+        GroupMembership membership = new GroupMembership(members, members.indexOf(self));
+        List<Endpoint> peers = membership.listPeers();
         Receiver receiver = new Receiver(
                 environment,
                 directory,
                 new ReceiverOptions(
-                        config.askAllGuarantors(), config.minHedgeDelayMillis(), config.maxHedgeDelayMillis(), peers));
+                        config.askAllGuarantors(),
+                        config.minHedgeDelayMillis(),
+                        config.maxHedgeDelayMillis(),
+                        peers,
+                        config.minQuorumOverlap()));
         LedgerClient ledger = new LedgerClient(environment, directory, Duration.ZERO);
         Authorizer authorizer = new Authorizer(tokens);
         AdmissionControl admission = new AdmissionControl(environment, config);
@@ -101,13 +110,24 @@ public final class GatewayNode implements Node {
         Outbox completionOutbox = new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, peers);
         CertificateStore certificates =
                 new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound());
-        SpendCompleter completer =
-                new SpendCompleter(environment, networkId, receiver, ledger, certificates, completionOutbox, admission);
-        RecentReversals reversals = new RecentReversals();
-        ReversalKeyCache reversalKeys =
-                new ReversalKeyCache(environment, ledger, secrets.reversalKey().getPublicKey());
+        FinalityTracker finality = new FinalityTracker(environment);
+        SpendCompleter completer = new SpendCompleter(
+                environment, networkId, receiver, ledger, certificates, completionOutbox, admission, finality);
+        RecentSpends recentSpends = new RecentSpends(environment, membership, secrets.deriveFingerprintSeed(networkId));
+        MerchantRegistry merchants = new MerchantRegistry(
+                environment, directory, ledger, secrets.reversalKey().getPublicKey());
+        GroupStateSynchronizer groupState =
+                new GroupStateSynchronizer(environment, networkId, membership, receiver.getRegistry(), merchants);
         PaymentService payments = new PaymentService(
-                environment, config, authorizer, admission, receiver, certificates, reversals, reversalKeys);
+                environment,
+                config,
+                authorizer,
+                admission,
+                receiver,
+                certificates,
+                recentSpends,
+                merchants,
+                groupState);
         ReversalService reversalService = new ReversalService(
                 environment,
                 networkId,
@@ -115,8 +135,9 @@ public final class GatewayNode implements Node {
                 secrets.reversalKey(),
                 ledger,
                 completer,
-                reversals,
-                reversalKeys,
+                finality,
+                recentSpends,
+                merchants,
                 admission::isCongested);
         SettlementService settlements = new SettlementService(
                 environment,
@@ -128,6 +149,8 @@ public final class GatewayNode implements Node {
                 admission::isCongested);
         components = new Components(
                 receiver,
+                merchants,
+                groupState,
                 admission,
                 certificateOutbox,
                 completionOutbox,
@@ -136,8 +159,11 @@ public final class GatewayNode implements Node {
                 reversalService,
                 settlements);
 
-        certificateOutbox.start(new CertificateSubmitter(
-                environment, ledger, directory.ledgerPartitions().size(), certificateOutbox));
+        groupState.start();
+        recentSpends.start();
+        merchants.start();
+        certificateOutbox.start(
+                new CertificateSubmitter(environment, directory, ledger, certificateOutbox, recentSpends));
         completionOutbox.start(completer);
         receiver.start();
         directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
@@ -173,17 +199,42 @@ public final class GatewayNode implements Node {
 
     @Override
     public boolean isReady() {
-        return components != null
-                && components.payments.isAdmitting()
-                && components.completionOutbox.isWritable()
-                && components.receiver.getTimeBound().getBoundMillis().isPresent();
+        return findUnreadyReason() == null;
+    }
+
+    private @Nullable String findUnreadyReason() {
+        if (components == null) {
+            return "the gateway has not started";
+        }
+        if (!components.groupState.isSynchronized()) {
+            return "waiting for the convictions that the group has stored: start the other gateways or the ledger";
+        }
+        if (!components.payments.isAdmitting() || !components.completionOutbox.isWritable()) {
+            return "the gateway is stopping, reaches no peer, or has a full outbox";
+        }
+        if (components.receiver.getTimeBound().getBoundMillis().isEmpty()) {
+            return "waiting for a bound on ledger time from the ledger or a peer";
+        }
+        return components.certificateOutbox.isRebuilt() && components.completionOutbox.isRebuilt()
+                ? null
+                : "copying the outboxes of the other gateways; a new disk needs all of them";
     }
 
     @Override
     public Map<String, Object> getStatus() {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("group_index", groupIndex);
+        String unreadyReason = findUnreadyReason();
+        if (unreadyReason != null) {
+            status.put("not_ready_reason", unreadyReason);
+        }
         if (components != null) {
+            status.put("registered_merchants", components.merchants.countRegisteredMerchants());
+            status.put(
+                    "min_quorum_overlap",
+                    Math.max(
+                            config.minQuorumOverlap(),
+                            components.receiver.getRegistry().getMinQuorumOverlap()));
             status.put("payments_in_flight", components.admission.getInFlightCount());
             status.put("congested", components.admission.isCongested());
             status.put("outbox_writable", components.certificates.isWritable());
@@ -216,14 +267,6 @@ public final class GatewayNode implements Node {
         } else {
             environment.schedule(DRAIN_POLL_INTERVAL, () -> awaitDrained(deadlineMillis, onStopped));
         }
-    }
-
-    /** Returns the other members of the group, starting after this one, so that each is one member's first choice. */
-    private List<Endpoint> listPeers() {
-        List<Endpoint> members =
-                new ArrayList<>(directory.gatewayGroups().get(groupIndex).members());
-        Collections.rotate(members, -members.indexOf(self));
-        return List.copyOf(members.subList(1, members.size()));
     }
 
     private boolean isPreferredFor(Committee committee) {

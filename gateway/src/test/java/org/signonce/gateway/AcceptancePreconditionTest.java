@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.GatewayFixture.Payer;
-import org.signonce.gateway.ScriptedGuarantor.Behaviour;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -53,7 +53,7 @@ class AcceptancePreconditionTest {
         Payment first = payer.signPayment();
         List<Evidence> evidence =
                 Evidence.extract(fixture.keys.certify(first, 0), fixture.keys.certify(payer.signConflict(first), 0));
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 3, 4);
+        fixture.setBehavior(Behavior.UNAVAILABLE, 3, 4);
         fixture.guarantors.get(1).delay = Duration.ofSeconds(3);
         fixture.simulation.schedule(
                 Duration.ofMillis(500),

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.LedgerConfig;
@@ -22,6 +24,7 @@ import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -40,6 +43,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedDisk;
@@ -47,7 +51,7 @@ import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.runtime.storage.Storage;
 
-/** A simulated group of three gateways and a real ledger of two partitions, with scripted guarantors and watchtowers. */
+/** Simulated groups of three gateways and a real ledger of two partitions, with scripted guarantors and watchtowers. */
 final class GatewayFixture {
     static final long LOCK_AMOUNT = 1_000_000;
     static final long PRICE = 280;
@@ -55,6 +59,7 @@ final class GatewayFixture {
     static final long BATCH_INTERVAL_MILLIS = 1_000;
     static final long ACCEPT_MARGIN_MILLIS = 20_000;
     static final long LOCK_LIFETIME_MILLIS = 3_600_000;
+    static final long MAX_LOCK_LIFETIME_MILLIS = 2 * LOCK_LIFETIME_MILLIS;
     static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
 
     final TestNetwork keys;
@@ -64,7 +69,8 @@ final class GatewayFixture {
     final List<RecordingWatchtower> watchtowers = new ArrayList<>();
     final List<SimulatedMachine> gatewayMachines = new ArrayList<>();
     final List<SimulatedMachine> ledgerMachines = new ArrayList<>();
-    final GatewayNode[] gateways = new GatewayNode[3];
+    final GatewayNode[] gateways;
+    final Map<Integer, Metrics> metricsByGateway = new HashMap<>();
     final AcquirerSecrets secrets;
     final TokenAuthority tokens;
     final SigningKey merchant;
@@ -80,7 +86,7 @@ final class GatewayFixture {
         final ProvenLock lock;
         private long nextOffset;
 
-        private Payer(SigningKey key, ProvenLock lock) {
+        Payer(SigningKey key, ProvenLock lock) {
             this.key = key;
             this.lock = lock;
         }
@@ -102,13 +108,27 @@ final class GatewayFixture {
         }
 
         Payment signRange(Payee payee, long offset, long amount) {
+            return signRange(payee, offset, amount, PaymentId.createRandom(terminal.terminalId(), keys.random));
+        }
+
+        /** Signs the next range for the invoice that {@code payment} pays. */
+        Payment signAgain(Payment payment) {
+            nextOffset += PRICE;
+            return signRange(
+                    payment.spend().payee(),
+                    nextOffset - PRICE,
+                    PRICE,
+                    payment.spend().paymentId());
+        }
+
+        private Payment signRange(Payee payee, long offset, long amount, PaymentId paymentId) {
             Spend spend = new Spend(
                     keys.networkId,
                     key.getPublicKey(),
                     lock.lock().committeeId(),
                     List.of(new Input(lock.lock().computeId(keys.networkId), offset, amount)),
                     payee,
-                    PaymentId.createRandom(terminal.terminalId(), keys.random));
+                    paymentId);
             return new Payment(spend.sign(key), List.of(lock));
         }
     }
@@ -117,8 +137,13 @@ final class GatewayFixture {
         this(seed, Map.of());
     }
 
-    /** {@code configOverrides} has the keys of a configuration file. */
     GatewayFixture(long seed, Map<String, Object> configOverrides) {
+        this(seed, configOverrides, 1);
+    }
+
+    /** {@code configOverrides} has the keys of a configuration file. Gateways 0 to 2 form the first group. */
+    GatewayFixture(long seed, Map<String, Object> configOverrides, int groupCount) {
+        gateways = new GatewayNode[3 * groupCount];
         keys = new TestNetwork(seed);
         simulation = new Simulation(seed, keys.networkId);
         config = Json.applyOverrides(
@@ -143,6 +168,11 @@ final class GatewayFixture {
         }
         submitOperation(new Operation.Issue(keys.issuerKey.getPublicKey(), 1L << 50), keys.issuerKey);
         submitOperation(new Operation.RegisterReversalKey(secrets.reversalKey().getPublicKey()), merchant);
+        runBatches(2);
+        awaitReady();
+    }
+
+    void awaitReady() {
         simulation.runUntil(() -> Arrays.stream(gateways).allMatch(GatewayNode::isReady), LONG_TIMEOUT);
     }
 
@@ -170,16 +200,18 @@ final class GatewayFixture {
                         BATCH_INTERVAL_MILLIS,
                         1,
                         ACCEPT_MARGIN_MILLIS,
-                        LOCK_LIFETIME_MILLIS),
+                        MAX_LOCK_LIFETIME_MILLIS),
                 List.of(),
                 operators,
                 List.of(keys.committee),
                 ledgerMachines.stream()
                         .map(machine -> new NetworkDirectory.LedgerPartition(machine.getEndpoint(), null))
                         .toList(),
-                List.of(new NetworkDirectory.GatewayGroup(gatewayMachines.stream()
+                gatewayMachines.stream()
                         .map(SimulatedMachine::getEndpoint)
-                        .toList())),
+                        .gather(Gatherers.windowFixed(3))
+                        .map(NetworkDirectory.GatewayGroup::new)
+                        .toList(),
                 List.of(new NetworkDirectory.WatchtowerGroup(watchtowers.stream()
                         .map(watchtower -> watchtower.endpoint)
                         .toList())));
@@ -203,8 +235,18 @@ final class GatewayFixture {
 
     void startGateway(int index) {
         SimulatedMachine machine = gatewayMachines.get(index);
-        gateways[index] = new GatewayNode(machine.boot(), config, directory, machine.getEndpoint(), secrets);
+        Environment environment = machine.boot();
+        metricsByGateway.put(index, environment.getMetrics());
+        gateways[index] = new GatewayNode(environment, config, directory, machine.getEndpoint(), secrets);
         gateways[index].start();
+    }
+
+    void restartGateway(int index, boolean isDiskLost) {
+        gatewayMachines.get(index).losePower();
+        if (isDiskLost) {
+            replaceGatewayDisk(index);
+        }
+        startGateway(index);
     }
 
     /** Gives a stopped gateway a new, initialized disk. */
@@ -236,9 +278,13 @@ final class GatewayFixture {
     }
 
     SignedOperation submitOperation(Operation operation, SigningKey signer) {
+        return submitOperation(operation, signer, Outcome.APPLIED);
+    }
+
+    SignedOperation submitOperation(Operation operation, SigningKey signer, Outcome expected) {
         SignedOperation signed = ledger.signOperation(operation, signer);
         Decision decision = awaitResult(callback -> ledger.submitOperation(signed, callback));
-        assertThat(decision.outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(decision.outcome()).isEqualTo(expected);
         return signed;
     }
 
@@ -254,15 +300,22 @@ final class GatewayFixture {
         return awaitOutcome(callback -> client.submitPayments(getGateway(gatewayIndex), List.of(request), callback));
     }
 
+    /** Reverses as an SDK terminal does, which does not wait for finality. */
     SettlementOutcome reversePayment(int gatewayIndex, ReversalRequest request) {
-        return awaitOutcome(callback ->
-                client.reversePayments(getGateway(gatewayIndex), List.of(request), Duration.ofSeconds(3), callback));
+        return reversePayment(gatewayIndex, request, false);
+    }
+
+    SettlementOutcome reversePayment(int gatewayIndex, ReversalRequest request, boolean awaitsFinality) {
+        List<NamedReversal> reversals = List.of(NamedReversal.ofCheckedSpend(request, awaitsFinality));
+        return awaitOutcome(
+                callback -> client.reverseTaps(getGateway(gatewayIndex), reversals, Duration.ofSeconds(4), callback));
     }
 
     /** Repeats a reversal, at one gateway after another, until it is final, as a terminal does. */
     void reverseUntilFinal(Payment payment, int gatewayIndex, Consumer<SettlementOutcome> callback) {
-        List<ReversalRequest> requests = List.of(new ReversalRequest(terminal, payment));
-        client.reversePayments(getGateway(gatewayIndex), requests, Duration.ofSeconds(1), (_, outcome) -> {
+        List<NamedReversal> requests =
+                List.of(NamedReversal.ofCheckedSpend(new ReversalRequest(terminal, payment), false));
+        client.reverseTaps(getGateway(gatewayIndex), requests, Duration.ofSeconds(1), (_, outcome) -> {
             if (outcome.isRetryable()) {
                 simulation.schedule(
                         Duration.ofMillis(200),
@@ -285,8 +338,8 @@ final class GatewayFixture {
         return getAccount(account).balance();
     }
 
-    void setBehaviour(ScriptedGuarantor.Behaviour behaviour, int... operatorIndexes) {
-        Arrays.stream(operatorIndexes).forEach(index -> guarantors.get(index).behaviour = behaviour);
+    void setBehavior(ScriptedGuarantor.Behavior behavior, int... operatorIndexes) {
+        Arrays.stream(operatorIndexes).forEach(index -> guarantors.get(index).behavior = behavior);
     }
 
     int countRequestedVotes() {

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.signonce.gateway.GatewayFixture.Payer;
-import org.signonce.gateway.ScriptedGuarantor.Behaviour;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 
 /**
@@ -32,8 +32,8 @@ public final class HedgingExperiment {
         Map<String, Consumer<List<ScriptedGuarantor>>> faults = new LinkedHashMap<>();
         faults.put("healthy", _ -> {});
         faults.put("one slow by 150 ms", busiest -> busiest.getFirst().delay = Duration.ofMillis(150));
-        for (Behaviour behaviour : EnumSet.complementOf(EnumSet.of(Behaviour.HONEST))) {
-            faults.put("two " + behaviour, busiest -> busiest.subList(0, 2).forEach(g -> g.behaviour = behaviour));
+        for (Behavior behavior : EnumSet.complementOf(EnumSet.of(Behavior.HONEST))) {
+            faults.put("two " + behavior, busiest -> busiest.subList(0, 2).forEach(g -> g.behavior = behavior));
         }
         faults.put(
                 "one stalls in 4%",

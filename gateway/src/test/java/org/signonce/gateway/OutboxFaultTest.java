@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.signonce.gateway.GatewayFixture.Payer;
-import org.signonce.gateway.ScriptedGuarantor.Behaviour;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -117,11 +117,11 @@ class OutboxFaultTest {
         GatewayFixture fixture = terminal.fixture;
         int answeredBeforeCrashCount = 0;
         for (int eventCount = 0; answeredBeforeCrashCount < 5; eventCount++) {
-            fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1, 2);
+            fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1, 2);
             terminal.abortTap(0);
             crashAfterEvents(fixture, eventCount, crash);
             answeredBeforeCrashCount += terminal.openCount == 0 ? 1 : 0;
-            fixture.setBehaviour(Behaviour.HONEST, 0, 1, 2);
+            fixture.setBehavior(Behavior.HONEST, 0, 1, 2);
             fixture.runBatches(3);
         }
 
@@ -239,7 +239,7 @@ class OutboxFaultTest {
         network.setLossProbability(0);
         network.heal();
         fixture.gatewayMachines.forEach(SimulatedMachine::resume);
-        fixture.setBehaviour(Behaviour.HONEST, 0, 1, 2, 3, 4);
+        fixture.setBehavior(Behavior.HONEST, 0, 1, 2, 3, 4);
 
         terminal.assertBalances();
     }
@@ -251,7 +251,7 @@ class OutboxFaultTest {
             case 1 -> crashGateway(fixture, index, random.nextBoolean() ? Crash.POWER_LOSS : Crash.POWER_LOSS_OF_ALL);
             case 2 -> fixture.gatewayMachines.get(index).pause();
             case 3 -> fixture.simulation.getNetwork().isolate(List.of(fixture.getGateway(index)));
-            case 4 -> fixture.setBehaviour(Behaviour.SILENT, random.nextInt(5));
+            case 4 -> fixture.setBehavior(Behavior.SILENT, random.nextInt(5));
             case 5 -> {
                 fixture.stopLedger();
                 fixture.startLedger();

@@ -10,11 +10,12 @@ import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.receiver.CertificateRequest;
+import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.PaymentTerms;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
 import org.signonce.gateway.GatewayFixture.Payer;
-import org.signonce.gateway.ScriptedGuarantor.Behaviour;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.Payee;
@@ -119,8 +120,8 @@ class PaymentTest {
 
     @Test
     void impossibleQuorumIsRefusedWithoutWaitingForSilentOperators() {
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1, 2);
-        fixture.setBehaviour(Behaviour.SILENT, 3, 4);
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1, 2);
+        fixture.setBehavior(Behavior.SILENT, 3, 4);
         long startMillis = fixture.getNowMillis();
 
         assertRefused(fixture.terminal, payer.signPayment(), RefusalCode.QUORUM_UNAVAILABLE);
@@ -166,10 +167,10 @@ class PaymentTest {
     void spendToANewLockIsPendingUntilARetrySucceeds() {
         LockTerms terms = payer.lock.lock().terms();
         PaymentRequest request = PaymentRequest.ofWallet(payer.signPayment(new Payee.NewLock(terms)), TIMEOUT_MILLIS);
-        fixture.setBehaviour(Behaviour.SILENT, 0, 1, 2);
+        fixture.setBehavior(Behavior.SILENT, 0, 1, 2);
         assertThat(fixture.submitPayment(0, request)).isEqualTo(PaymentOutcome.PENDING);
 
-        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.setBehavior(Behavior.HONEST, 0);
         fixture.runBatches(1);
 
         assertThat(fixture.submitPayment(0, request)).isEqualTo(PaymentOutcome.ACCEPTED);
@@ -199,22 +200,23 @@ class PaymentTest {
         Payment payment = payer.signPayment();
         Payee payee = payment.spend().payee();
         PaymentId paymentId = payment.spend().paymentId();
-        Function<PaymentTerms, CertificateRequest> receive = asked -> fixture.simulation.await(
+        Function<PaymentTerms, CollectionResult<CertificateRequest>> receive = asked -> fixture.simulation.await(
                 callback -> receiver.receivePayment(payment, asked, () -> 0, GatewayFixture.LONG_TIMEOUT, callback));
+        Function<PaymentTerms, RefusalCode> getRefusal =
+                receive.andThen(result -> ((CollectionResult.Refused<?>) result).code());
         PaymentTerms terms = new PaymentTerms(payee, PRICE, paymentId);
-        assertThat(receive.apply(terms).getRefusal()).isEqualTo(RefusalCode.NO_TIME_BOUND);
+        assertThat(getRefusal.apply(terms)).isEqualTo(RefusalCode.NO_TIME_BOUND);
         receiver.start();
         fixture.runBatches(1);
 
-        assertThat(receive.apply(new PaymentTerms(new Payee.Account(payer.key.getPublicKey()), PRICE, paymentId))
-                        .getRefusal())
+        assertThat(getRefusal.apply(new PaymentTerms(new Payee.Account(payer.key.getPublicKey()), PRICE, paymentId)))
                 .isEqualTo(RefusalCode.WRONG_PAYEE);
-        assertThat(receive.apply(new PaymentTerms(payee, PRICE - 1, paymentId)).getRefusal())
+        assertThat(getRefusal.apply(new PaymentTerms(payee, PRICE - 1, paymentId)))
                 .isEqualTo(RefusalCode.WRONG_AMOUNT);
-        assertThat(receive.apply(new PaymentTerms(payee, PRICE, new PaymentId(7, 0, 0)))
-                        .getRefusal())
+        assertThat(getRefusal.apply(new PaymentTerms(payee, PRICE, new PaymentId(7, 0, 0))))
                 .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
-        assertThat(SpendValidator.countVotes(receive.apply(terms).getCertificate(), fixture.keys.committee))
+        Certificate certificate = ((CollectionResult.Certified<?>) receive.apply(terms)).certificate();
+        assertThat(SpendValidator.countVotes(certificate, fixture.keys.committee))
                 .isEqualTo(3);
     }
 

@@ -11,10 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
-import org.signonce.gateway.ScriptedGuarantor.Behaviour;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -24,6 +26,7 @@ import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcome.State;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -37,16 +40,16 @@ class ReversalTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void moneyOfAFailedTapReturnsWithinTwoBatchesOfAReachableQuorum(boolean hasLockProofs) {
-        fixture.setBehaviour(Behaviour.SILENT, 0, 1, 2);
+        fixture.setBehavior(Behavior.SILENT, 0, 1, 2);
         assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.TIMED_OUT);
         ReversalRequest request = new ReversalRequest(
                 fixture.terminal, payment.signedSpend(), hasLockProofs ? payment.locks() : List.of());
         assertThat(fixture.reversePayment(1, request).state()).isEqualTo(State.VOIDED);
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1, 2);
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1, 2);
         fixture.runBatches(30);
         assertThat(fixture.getBalance(payer.key)).isZero();
 
-        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.setBehavior(Behavior.HONEST, 0);
         fixture.runBatches(2);
 
         assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
@@ -80,23 +83,6 @@ class ReversalTest {
     }
 
     @Test
-    void reversalWaitsUntilTheMerchantRegistersThisAcquirersKey() {
-        PublicKey acquirerKey = fixture.secrets.reversalKey().getPublicKey();
-        registerReversalKey(fixture.keys.createKey().getPublicKey());
-        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.runBatches(2);
-        assertThat(isReversalKeyRegistered()).isFalse();
-        assertThat(reverse(fixture.terminal).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
-
-        registerReversalKey(acquirerKey);
-
-        assertThat(isReversalKeyRegistered()).isTrue();
-        assertThat(reverse(fixture.terminal).state()).isEqualTo(State.REFUND_DUE);
-        fixture.runBatches(3);
-        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
-    }
-
-    @Test
     void onlyTheNamedTerminalOrItsMerchantMayReverse() {
         PublicKey merchant = fixture.merchant.getPublicKey();
         GatewayCredential otherMerchant =
@@ -126,7 +112,7 @@ class ReversalTest {
     void completionEndsWhenAQuorumCanNeverForm() {
         Spend rival = payer.signConflict(payment).spend();
         fixture.guarantors.subList(2, 5).forEach(guarantor -> guarantor.tryRecord(rival));
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0);
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0);
 
         assertThat(reverse(fixture.terminal).state()).isEqualTo(State.VOIDED);
 
@@ -138,15 +124,15 @@ class ReversalTest {
     /** Two lying operators make an honest spend look like a raced one while a third is down. */
     @Test
     void contestedCompletionsAreProbedRarelyAndFinishWithinTwoBatchesOfTheRecovery() {
-        fixture.setBehaviour(Behaviour.FALSE_REFUSALS, 3, 4);
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0);
+        fixture.setBehavior(Behavior.FALSE_REFUSALS, 3, 4);
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0);
         for (int count = 0; count < 50; count++) {
             fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()));
         }
         fixture.runBatches(600);
         assertThat(fixture.guarantors.getFirst().requestedCount).isBetween(50, 50 + 610);
 
-        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.setBehavior(Behavior.HONEST, 0);
         fixture.runBatches(2);
 
         assertThat(fixture.getBalance(payer.key)).isEqualTo(50 * PRICE);
@@ -157,13 +143,13 @@ class ReversalTest {
     @ValueSource(booleans = {false, true})
     void backlogOfAnOutageDrainsOverSlowLinks(boolean hasPayments) {
         Payer other = fixture.createPayer();
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1, 2);
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1, 2);
         for (int count = 0; count < 2_000; count++) {
             fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()));
         }
 
         fixture.guarantors.getFirst().delay = Duration.ofMillis(400);
-        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.setBehavior(Behavior.HONEST, 0);
         for (int tick = 0; tick < (hasPayments ? 240 : 202); tick++) {
             if (hasPayments) {
                 PaymentRequest request =
@@ -179,65 +165,55 @@ class ReversalTest {
         assertThat(fixture.getBalance(payer.key)).isEqualTo(2_000 * PRICE);
     }
 
-    /** Only a terminal that breaks the protocol can do this, and only its own merchant loses the sale. */
     @Test
-    void resubmissionAtAnotherGatewayCannotChargeTheOwner() {
-        assertThat(reverse(fixture.terminal).state()).isEqualTo(State.VOIDED);
-
-        fixture.submitPayment(1, fixture.createRequest(payment));
-        fixture.runBatches(3);
-
-        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
-        assertThat(fixture.getBalance(fixture.merchant)).isZero();
-        assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.VOIDED);
-    }
-
-    @Test
-    void paymentsAreRefusedBeforeAnyVoteWhileTheReversalKeyIsUnregistered() {
-        registerReversalKey(fixture.keys.createKey().getPublicKey());
-        // The ledger is not on the payment path, so the first payment only starts the lookup.
-        fixture.submitPayment(payment);
-        fixture.runBatches(1);
-        int requestedCount = fixture.countRequestedVotes();
-
-        assertThat(fixture.submitPayment(payer.signPayment()).refusal())
-                .isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
-        assertThat(fixture.countRequestedVotes()).isEqualTo(requestedCount);
-
-        registerReversalKey(fixture.secrets.reversalKey().getPublicKey());
-        fixture.runBatches(1);
-        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
-    }
-
-    @Test
-    void refusedReversalStopsThePaymentsOfAMerchantThatReplacedItsKey() {
-        fixture.submitPayment(payment);
-        registerReversalKey(fixture.keys.createKey().getPublicKey());
-
-        assertThat(reverse(fixture.terminal).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
-
-        assertThat(fixture.submitPayment(payer.signPayment()).refusal())
-                .isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
-    }
-
-    @Test
-    void contestedCompletionIsGivenUpWhileAnOperatorStaysDown() {
-        Spend rival = payer.signConflict(payment).spend();
+    void contestedCompletionIsGivenUpWhileAnOperatorStaysDownAndResumedOnRequest() {
+        Payer owner = fixture.createPayer(0, GatewayFixture.MAX_LOCK_LIFETIME_MILLIS);
+        Payment lasting = owner.signPayment();
+        Spend rival = owner.signConflict(lasting).spend();
         fixture.guarantors.subList(3, 5).forEach(guarantor -> guarantor.tryRecord(rival));
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0);
-        reverse(fixture.terminal);
-
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0);
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, lasting));
         fixture.simulation.runFor(Duration.ofMinutes(61));
 
         assertThat(fixture.gateways)
                 .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
+        fixture.setBehavior(Behavior.HONEST, 0);
+        assertThat(complete(lasting).state()).isEqualTo(State.VOIDED);
+        fixture.runBatches(3);
+        assertThat(fixture.getBalance(owner.key)).isEqualTo(PRICE);
+    }
+
+    @Test
+    void anonymousCompletionActsOnlyOnAVoidedSpendWithAValidSignature() {
+        assertThat(complete(payment).state()).isEqualTo(State.UNKNOWN);
+        fixture.submitOperation(new Operation.Reverse(payment.spend()), fixture.merchant, Outcome.VOIDED);
+        assertThat(complete(new Payment(payment.spend().sign(fixture.merchant), payment.locks()))
+                        .refusal())
+                .isEqualTo(RefusalCode.INVALID_SIGNATURE);
+        fixture.runBatches(2);
+        assertThat(fixture.countRequestedVotes()).isZero();
+
+        assertThat(complete(payment).state()).isEqualTo(State.VOIDED);
+        fixture.runBatches(3);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @Test
+    void completionReplacesInvalidLockProofs() {
+        List<ProvenLock> otherLocks = List.of(fixture.createPayer().lock);
+
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment.signedSpend(), otherLocks));
+        fixture.runBatches(3);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
     }
 
     @Test
     void racesDuringAnOutageCannotFillTheOutbox() {
         GatewayFixture small = new GatewayFixture(22, Map.of("max_outbox_bytes", 100_000));
         Payer cheater = small.createPayer();
-        small.setBehaviour(Behaviour.UNAVAILABLE, 0);
+        small.setBehavior(Behavior.UNAVAILABLE, 0);
 
         for (int count = 0; count < 500; count++) {
             Payment raced = cheater.signPayment();
@@ -252,7 +228,7 @@ class ReversalTest {
 
     @Test
     void racesThatWaitForASilentOperatorDoNotDelayOtherCompletions() {
-        fixture.setBehaviour(Behaviour.SILENT, 0);
+        fixture.setBehavior(Behavior.SILENT, 0);
         for (int count = 0; count < 300; count++) {
             Payment raced = payer.signPayment();
             Spend rival = payer.signConflict(raced).spend();
@@ -279,7 +255,7 @@ class ReversalTest {
         assertThat(refund(apiKey, 2, PRICE - 99).refusal()).isEqualTo(RefusalCode.REFUND_LIMIT_EXCEEDED);
 
         fixture.runBatches(3);
-        assertThat(getStatus(apiKey)).isEqualTo(new SettlementOutcome(State.CONFIRMED, null, 100));
+        assertThat(getStatus(apiKey)).isEqualTo(new SettlementOutcome(State.CONFIRMED, null, PRICE, 100, 0));
         assertThat(fixture.getBalance(payer.key)).isEqualTo(100);
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE - 100);
     }
@@ -294,13 +270,10 @@ class ReversalTest {
         assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.CONFIRMED);
     }
 
-    private void registerReversalKey(PublicKey key) {
-        fixture.submitOperation(new Operation.RegisterReversalKey(key), fixture.merchant);
-        fixture.runBatches(2);
-    }
-
-    private boolean isReversalKeyRegistered() {
-        return fixture.gateways[0].getSettlementService().isReversalKeyRegistered(fixture.getAccount(fixture.merchant));
+    private SettlementOutcome complete(Payment voided) {
+        List<CompletionRequest> requests = List.of(new CompletionRequest(voided.signedSpend(), List.of()));
+        return fixture.awaitOutcome(
+                callback -> fixture.client.completeSpends(fixture.getGateway(1), requests, LONG_TIMEOUT, callback));
     }
 
     private SettlementOutcome reverse(GatewayCredential credential) {

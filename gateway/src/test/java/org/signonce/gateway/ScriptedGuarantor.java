@@ -3,8 +3,10 @@ package org.signonce.gateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -23,9 +25,9 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.simulated.Simulation;
 
-/** A guarantor of one node and one shard, without storage, whose behaviour a test sets. */
+/** A guarantor of one node and one shard, without storage, whose behavior a test sets. */
 final class ScriptedGuarantor {
-    enum Behaviour {
+    enum Behavior {
         HONEST,
         SILENT,
         UNAVAILABLE,
@@ -35,7 +37,7 @@ final class ScriptedGuarantor {
 
     final SigningKey key;
     final Endpoint endpoint;
-    Behaviour behaviour = Behaviour.HONEST;
+    Behavior behavior = Behavior.HONEST;
     Duration delay = Duration.ZERO;
     /** Drawn for each request and added to {@code delay}. */
     Supplier<Duration> randomDelay = () -> Duration.ZERO;
@@ -46,10 +48,14 @@ final class ScriptedGuarantor {
 
     int requestedCount;
 
+    /** False for a guarantor of a release that cannot mark reversals. */
+    boolean canMark = true;
+
     private final NetworkId networkId;
     private final Environment environment;
     private final RoutingTable table;
     private final Map<Hash, List<Spend>> spendsByLock = new HashMap<>();
+    private final Set<Hash> reversedIds = new HashSet<>();
     private long busyUntilNanos = Long.MIN_VALUE;
 
     ScriptedGuarantor(Simulation simulation, String organization, SigningKey key) {
@@ -59,7 +65,16 @@ final class ScriptedGuarantor {
         this.environment = simulation.addMachine(endpoint).boot();
         this.table = new RoutingTable(1, List.of(endpoint.toAddress()), List.of(new RoutingTable.Route(0, 0)));
         environment.getNetwork().register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, reply) -> reply.respond(table));
-        environment.getNetwork().register(GuarantorMethods.VOTE, (_, request, reply) -> handleVote(request, reply));
+        environment
+                .getNetwork()
+                .register(GuarantorMethods.VOTE, (_, request, reply) -> handleVote(request, false, reply));
+        environment.getNetwork().register(GuarantorMethods.MARK_REVERSED, (_, request, reply) -> {
+            if (canMark) {
+                handleVote(request.voteRequest(), true, reply);
+            } else {
+                reply.fail(ErrorCode.UNKNOWN_METHOD, "scripted earlier release");
+            }
+        });
     }
 
     /** Records {@code spend} unless it conflicts with a recorded one, as a vote request from elsewhere would. */
@@ -74,13 +89,13 @@ final class ScriptedGuarantor {
         busyUntilNanos = Math.max(busyUntilNanos, environment.getMonotonicNanos()) + duration.toNanos();
     }
 
-    private void handleVote(VoteRequest request, Responder<VoteResponse> responder) {
+    private void handleVote(VoteRequest request, boolean isMark, Responder<VoteResponse> responder) {
         List<Spend> spends = request.payments().stream().map(Payment::spend).toList();
         requestedCount += spends.size();
-        if (behaviour == Behaviour.UNAVAILABLE) {
+        if (behavior == Behavior.UNAVAILABLE) {
             responder.fail(ErrorCode.UNAVAILABLE, "scripted failure");
-        } else if (behaviour != Behaviour.SILENT) {
-            VoteResponse response = createResponse(spends);
+        } else if (behavior != Behavior.SILENT) {
+            VoteResponse response = createResponse(spends, isMark);
             long nowNanos = environment.getMonotonicNanos();
             busyUntilNanos =
                     Math.max(busyUntilNanos, nowNanos) + requestTime.toNanos() + serviceTime.toNanos() * spends.size();
@@ -90,14 +105,19 @@ final class ScriptedGuarantor {
         }
     }
 
-    private VoteResponse createResponse(List<Spend> spends) {
+    private VoteResponse createResponse(List<Spend> spends, boolean isMark) {
         List<VoteRefusal> refusals = new ArrayList<>();
         for (int index = 0; index < spends.size(); index++) {
-            if (behaviour == Behaviour.FALSE_REFUSALS || !tryRecord(spends.get(index))) {
+            if (isMark) {
+                reversedIds.add(spends.get(index).id());
+            }
+            if (!isMark && reversedIds.contains(spends.get(index).id())) {
+                refusals.add(new VoteRefusal(index, RefusalCode.REVERSED, null));
+            } else if (behavior == Behavior.FALSE_REFUSALS || !tryRecord(spends.get(index))) {
                 refusals.add(new VoteRefusal(index, RefusalCode.CONFLICT, null));
             }
         }
-        SigningKey signer = behaviour == Behaviour.INVALID_VOTES ? SigningKey.generate(environment.getRandom()) : key;
+        SigningKey signer = behavior == Behavior.INVALID_VOTES ? SigningKey.generate(environment.getRandom()) : key;
         return VoteResponse.sign(
                 networkId, signer, spends.stream().map(Spend::id).toList(), refusals, table);
     }

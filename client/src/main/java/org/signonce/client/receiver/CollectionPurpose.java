@@ -1,12 +1,20 @@
 package org.signonce.client.receiver;
 
-/** Why certificates are collected, which decides whose votes count and when a request is refused. */
-public enum CollectionPurpose {
+import java.util.List;
+import org.signonce.protocol.api.guarantor.ReversalProof;
+
+/** Why certificates are collected, which decides what operators are asked, whose votes count and when to refuse. */
+public sealed interface CollectionPurpose {
+    CollectionPurpose ACCEPTANCE = new Acceptance();
+
     /** To accept payments: convicted operators do not count, and a refusal comes as soon as a quorum is impossible. */
-    ACCEPTANCE,
+    record Acceptance() implements CollectionPurpose {}
+
     /**
-     * To return the money of reversed spends: every vote that the ledger honours counts, and a retryable refusal waits
-     * for all answers, so that a quorum that can never form is recognized.
+     * To mark reversed spends and return their money. Every vote that the ledger honors counts. A final refusal waits for
+     * a quorum of answers, and a retryable one for all answers, so that a quorum that can never form is recognized.
+     *
+     * @param proofs name every spend of the batch; empty if the ledger gives none, which leaves the spends unmarked
      */
-    COMPLETION
+    record Completion(List<ReversalProof> proofs) implements CollectionPurpose {}
 }

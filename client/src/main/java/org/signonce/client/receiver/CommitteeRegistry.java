@@ -1,17 +1,17 @@
 package org.signonce.client.receiver;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
@@ -21,7 +21,10 @@ import org.signonce.runtime.rpc.CallResult;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The committees and convicted operators that a receiver knows: those of genesis, and what the ledger adds. */
+/**
+ * The committees, convicted operators and floor on 2k - n that a receiver knows: those of genesis, and what the ledger and
+ * the watchtowers add. Each of them only grows, so copies merge in any order.
+ */
 public final class CommitteeRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommitteeRegistry.class);
     private static final long MIN_POLL_INTERVAL_MILLIS = 500;
@@ -31,11 +34,14 @@ public final class CommitteeRegistry {
     private final NetworkDirectory directory;
     private final LedgerClient ledger;
     private final Consumer<OperatorRecord> operatorListener;
-    private final Map<Integer, Committee> committeesById = new HashMap<>();
-    private final Set<PublicKey> joinedOperators = new HashSet<>();
-    private final Set<PublicKey> convictedOperators = new TreeSet<>();
+    private final Map<Integer, Committee> committeesById = new TreeMap<>();
+    private final Map<PublicKey, OperatorRecord> joinedOperatorsByKey = new TreeMap<>();
+    private final Map<PublicKey, Evidence> evidenceByOperator = new TreeMap<>();
+    private Runnable changeListener = () -> {};
+    private int minQuorumOverlap = 1;
     private int partition;
     private boolean isCurrent;
+    private boolean hasLedgerAnswered;
 
     CommitteeRegistry(
             Environment environment,
@@ -58,23 +64,52 @@ public final class CommitteeRegistry {
         return isCurrent;
     }
 
+    /** Returns whether any poll of the ledger has succeeded. */
+    public boolean hasLedgerAnswered() {
+        return hasLedgerAnswered;
+    }
+
+    /** Returns the network's floor on 2k - n. */
+    public int getMinQuorumOverlap() {
+        return minQuorumOverlap;
+    }
+
+    /** {@code listener} runs when the registry has grown, and after the ledger's first answer. */
+    public void setChangeListener(Runnable listener) {
+        changeListener = listener;
+    }
+
+    /** Returns what to store for {@link #mergeRegistry}. It omits evidence against keys that are in no committee. */
+    public Registry exportRegistry() {
+        Set<PublicKey> members = new HashSet<>();
+        committeesById.values().forEach(committee -> members.addAll(committee.operators()));
+        return new Registry(
+                List.copyOf(committeesById.values()),
+                List.of(),
+                List.copyOf(joinedOperatorsByKey.values()),
+                evidenceByOperator.values().stream()
+                        .filter(evidence -> members.contains(evidence.operator()))
+                        .toList());
+    }
+
     public List<PublicKey> listConvictedOperators() {
-        return List.copyOf(convictedOperators);
+        return List.copyOf(evidenceByOperator.keySet());
     }
 
     /** Returns a mask with bit {@code i} set if member {@code i} of {@code committee} is convicted. */
     public int getConvictedMask(Committee committee) {
         int mask = 0;
-        for (int member = 0; member < committee.size() && !convictedOperators.isEmpty(); member++) {
-            mask |= convictedOperators.contains(committee.operators().get(member)) ? 1 << member : 0;
+        for (int member = 0; member < committee.size() && !evidenceByOperator.isEmpty(); member++) {
+            mask |= evidenceByOperator.containsKey(committee.operators().get(member)) ? 1 << member : 0;
         }
         return mask;
     }
 
     /** Stops counting an operator's votes if {@code evidence} is valid. */
     void addConviction(Evidence evidence) {
-        if (!convictedOperators.contains(evidence.operator()) && evidence.verify()) {
-            convictedOperators.add(evidence.operator());
+        if (!evidenceByOperator.containsKey(evidence.operator()) && evidence.verify()) {
+            evidenceByOperator.put(evidence.operator(), evidence);
+            changeListener.run();
             LOGGER.warn("operator {} equivocated; its votes no longer count", evidence.operator());
         }
     }
@@ -83,23 +118,42 @@ public final class CommitteeRegistry {
         // Several polls fit between a committee's registration and the confirmation of its first lock.
         long intervalMillis = Math.clamp(
                 directory.parameters().batchIntervalMillis() / 4, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
+        Consumer<Boolean> onPolled = isAnswered -> finishPoll(isAnswered, intervalMillis);
         ledger.getRegistry(partition, result -> {
-            isCurrent = result instanceof CallResult.Success;
-            if (isCurrent) {
-                mergeRegistry(result.getOrThrow());
+            if (result instanceof CallResult.Success<Registry>(Registry registry)) {
+                mergeRegistry(registry, minQuorumOverlap);
+                ledger.getPolicy(partition, policyResult -> {
+                    if (policyResult instanceof CallResult.Success<NetworkPolicy>(NetworkPolicy policy)) {
+                        mergeRegistry(registry, policy.minQuorumOverlap());
+                    }
+                    onPolled.accept(policyResult instanceof CallResult.Success);
+                });
+            } else {
+                onPolled.accept(false);
             }
-            // Partition 0 learns registrations first, so the others only serve while it fails.
-            partition = isCurrent
-                    ? 0
-                    : (partition + 1) % directory.ledgerPartitions().size();
-            environment.schedule(
-                    Duration.ofMillis(isCurrent ? intervalMillis : MIN_POLL_INTERVAL_MILLIS), this::startPolling);
         });
     }
 
-    private void mergeRegistry(Registry registry) {
+    private void finishPoll(boolean isAnswered, long intervalMillis) {
+        isCurrent = isAnswered;
+        if (isAnswered && !hasLedgerAnswered) {
+            hasLedgerAnswered = true;
+            changeListener.run();
+        }
+        // Partition 0 learns registrations first, so the others only serve while it fails.
+        partition =
+                isAnswered ? 0 : (partition + 1) % directory.ledgerPartitions().size();
+        environment.schedule(
+                Duration.ofMillis(isAnswered ? intervalMillis : MIN_POLL_INTERVAL_MILLIS), this::startPolling);
+    }
+
+    /** Adds the content of a trusted copy of the registry, and raises the floor on 2k - n to {@code floor}. */
+    public void mergeRegistry(Registry registry, int floor) {
+        boolean isChanged = floor > minQuorumOverlap;
+        minQuorumOverlap = Math.max(minQuorumOverlap, floor);
         for (OperatorRecord operator : registry.joinedOperators()) {
-            if (joinedOperators.add(operator.key())) {
+            if (joinedOperatorsByKey.putIfAbsent(operator.key(), operator) == null) {
+                isChanged = true;
                 try {
                     operatorListener.accept(operator);
                 } catch (IllegalArgumentException exception) {
@@ -107,7 +161,12 @@ public final class CommitteeRegistry {
                 }
             }
         }
-        registry.committees().forEach(committee -> committeesById.putIfAbsent(committee.id(), committee));
+        for (Committee committee : registry.committees()) {
+            isChanged |= committeesById.putIfAbsent(committee.id(), committee) == null;
+        }
         registry.convictions().forEach(this::addConviction);
+        if (isChanged) {
+            changeListener.run();
+        }
     }
 }

@@ -23,14 +23,14 @@ final class OperatorSelector {
      * operator has no queue and so always looks faster, and a change costs it the lock proofs and compiled code that the
      * busy one has. Its distance does not depend on its load.
      */
-    private static final double NEWCOMER_FACTOR = 2;
+    private static final double STANDBY_QUEUEING_FACTOR = 2;
 
-    private static final double NEWCOMER_PENALTY_MILLIS = 5;
+    private static final double STANDBY_PENALTY_MILLIS = 5;
 
     private static final double LATENCY_GAIN = 0.125;
 
     /** An operator outside the last quorum gives only one sample per probe interval. */
-    private static final double NEWCOMER_LATENCY_GAIN = 0.3;
+    private static final double STANDBY_LATENCY_GAIN = 0.3;
 
     private static final double MIN_LATENCY_DRIFT_MILLIS = 0.02;
     private static final double FAILURE_GAIN = 0.25;
@@ -88,7 +88,7 @@ final class OperatorSelector {
         void recordLatency(double sampleMillis) {
             // The cap lets an operator regain its rank soon after an outage.
             double errorMillis = Math.min(sampleMillis, FAILURE_PENALTY_MILLIS * 2) - latencyMillis;
-            latencyMillis += (isInLastQuorum ? LATENCY_GAIN : NEWCOMER_LATENCY_GAIN) * errorMillis;
+            latencyMillis += (isInLastQuorum ? LATENCY_GAIN : STANDBY_LATENCY_GAIN) * errorMillis;
         }
 
         /** Records the share of a round's payments for which the operator failed, or refused a certified spend. */
@@ -110,7 +110,7 @@ final class OperatorSelector {
                 return costMillis;
             }
             double distanceMillis = Math.min(minLatencyMillis, latencyMillis);
-            return distanceMillis + (costMillis - distanceMillis) * NEWCOMER_FACTOR + NEWCOMER_PENALTY_MILLIS;
+            return distanceMillis + (costMillis - distanceMillis) * STANDBY_QUEUEING_FACTOR + STANDBY_PENALTY_MILLIS;
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.ledger.LedgerClient;
@@ -17,6 +18,7 @@ import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.runtime.Environment;
@@ -46,6 +48,14 @@ public final class Receiver {
     private final GuarantorClient guarantors;
     private final WatchtowerClient watchtowers;
     private final VoteRound.Context roundContext;
+    private final int minQuorumOverlap;
+
+    private record SingleRequest(Payment payment) implements CertificateRequest {
+        @Override
+        public Payment getPayment() {
+            return payment;
+        }
+    }
 
     /** The time rule at one instant. */
     @FunctionalInterface
@@ -58,6 +68,7 @@ public final class Receiver {
     public Receiver(Environment environment, NetworkDirectory directory, ReceiverOptions options) {
         this.environment = environment;
         this.directory = directory;
+        this.minQuorumOverlap = options.minQuorumOverlap();
         this.validator = new SpendValidator(directory.parameters());
         this.guarantors = new GuarantorClient(environment, directory);
         this.watchtowers = new WatchtowerClient(environment, directory);
@@ -97,12 +108,24 @@ public final class Receiver {
         return registry;
     }
 
-    /** Returns null if the committee is known. The refusal is retryable while the ledger cannot be asked. */
-    public @Nullable RefusalCode checkCommittee(int committeeId) {
-        if (registry.findCommittee(committeeId) != null) {
-            return null;
+    /**
+     * Returns null if the committee of {@code spend} is known, meets the floors on 2k - n, and has enough unconvicted
+     * members for {@code extraVotes}. A spend to its owner is exempt from the floors, so that funds can leave a weak
+     * committee. The refusal of an unknown committee is retryable while the ledger cannot be asked.
+     *
+     * <p>Convictions do not lower 2k - n: a certificate of k unconvicted members shares that many with any other.
+     */
+    public @Nullable RefusalCode checkCommittee(Spend spend, int extraVotes) {
+        Committee committee = registry.findCommittee(spend.committeeId());
+        if (committee == null) {
+            return registry.isCurrent() ? RefusalCode.UNKNOWN_COMMITTEE : RefusalCode.UNAVAILABLE;
         }
-        return registry.isCurrent() ? RefusalCode.UNKNOWN_COMMITTEE : RefusalCode.UNAVAILABLE;
+        boolean isBelowFloor = committee.getQuorumOverlap() < Math.max(minQuorumOverlap, registry.getMinQuorumOverlap())
+                && !spend.payee().key().equals(spend.owner());
+        int unconvictedCount = committee.size() - Integer.bitCount(registry.getConvictedMask(committee));
+        return isBelowFloor || committee.threshold() + extraVotes > unconvictedCount
+                ? RefusalCode.INSUFFICIENT_VOTES
+                : null;
     }
 
     /**
@@ -133,8 +156,7 @@ public final class Receiver {
     }
 
     /**
-     * Checks one payment against {@code terms} and the time rule, and collects its certificate. {@code callback}
-     * receives a request that holds either the certificate or a refusal.
+     * Checks one payment against {@code terms}, the floors on 2k - n and the time rule, and collects its certificate.
      *
      * @param backlogAgeMillis as for {@link #createTimeCheck}
      */
@@ -143,36 +165,34 @@ public final class Receiver {
             PaymentTerms terms,
             LongSupplier backlogAgeMillis,
             Duration timeout,
-            Consumer<CertificateRequest> callback) {
-        CertificateRequest request = new CertificateRequest(payment, 0);
-        Runnable finish = () -> {
+            Consumer<CollectionResult<CertificateRequest>> callback) {
+        CertificateRequest request = new SingleRequest(payment);
+        Supplier<@Nullable RefusalCode> check = () -> {
             RefusalCode refusal = createTimeCheck(backlogAgeMillis.getAsLong()).checkPayment(payment);
-            if (request.getRefusal() == null && refusal != null) {
-                request.refuse(refusal);
-            }
-            callback.accept(request);
+            return refusal == null ? checkCommittee(payment.spend(), 0) : refusal;
         };
-        RefusalCode refusal = terms.checkSpend(payment.spend());
-        if (refusal == null) {
-            refusal = createTimeCheck(backlogAgeMillis.getAsLong()).checkPayment(payment);
+        RefusalCode termsRefusal = terms.checkSpend(payment.spend());
+        RefusalCode refusal = termsRefusal == null ? check.get() : termsRefusal;
+        if (refusal != null) {
+            environment.execute(() -> callback.accept(new CollectionResult.Refused<>(request, refusal, 0)));
+            return;
         }
-        if (refusal == null) {
-            collectCertificates(List.of(request), CollectionPurpose.ACCEPTANCE, timeout, _ -> finish.run());
-        } else {
-            request.refuse(refusal);
-            environment.execute(finish);
-        }
+        collectCertificates(List.of(request), CollectionPurpose.ACCEPTANCE, timeout, results -> {
+            RefusalCode lateRefusal = check.get();
+            callback.accept(
+                    lateRefusal == null ? results.getFirst() : new CollectionResult.Refused<>(request, lateRefusal, 0));
+        });
     }
 
     /**
-     * Validates a batch of payments of one committee and collects their certificates. Each request is passed to {@code
+     * Validates a batch of payments of one committee and collects their certificates. Each result is passed to {@code
      * listener} once, as soon as it is decided, together with the others that were decided by the same answer. The
-     * caller checks the payee, amount, payment ID and time.
+     * caller checks the payee, amount, payment ID, committee and time.
      *
      * @param timeout how long to wait for an operator; values below two seconds count as two seconds
      */
     public <T extends CertificateRequest> void collectCertificates(
-            List<T> batch, CollectionPurpose purpose, Duration timeout, Consumer<List<T>> listener) {
+            List<T> batch, CollectionPurpose purpose, Duration timeout, Consumer<List<CollectionResult<T>>> listener) {
         Arguments.requireInRange("batch size", batch.size(), 1, CertificateBundle.MAX_CERTIFICATES);
         int committeeId = batch.getFirst().getPayment().spend().committeeId();
         if (batch.stream().anyMatch(request -> request.getPayment().spend().committeeId() != committeeId)) {
@@ -196,11 +216,11 @@ public final class Receiver {
             @Nullable RefusalCode[] refusals,
             CollectionPurpose purpose,
             Duration callTimeout,
-            Consumer<List<T>> listener) {
+            Consumer<List<CollectionResult<T>>> listener) {
         int committeeId = requests.getFirst().getPayment().spend().committeeId();
         Committee committee = registry.findCommittee(committeeId);
         List<T> valid = new ArrayList<>(requests.size());
-        List<T> refused = new ArrayList<>();
+        List<CollectionResult<T>> refused = new ArrayList<>();
         for (int index = 0; index < refusals.length; index++) {
             T request = requests.get(index);
             RefusalCode refusal = refusals[index];
@@ -211,8 +231,7 @@ public final class Receiver {
             if (refusal == null) {
                 valid.add(request);
             } else {
-                request.refuse(refusal);
-                refused.add(request);
+                refused.add(new CollectionResult.Refused<>(request, refusal, 0));
             }
         }
         if (committee != null && !valid.isEmpty()) {

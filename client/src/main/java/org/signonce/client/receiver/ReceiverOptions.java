@@ -2,6 +2,7 @@ package org.signonce.client.receiver;
 
 import java.util.List;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Committee;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
@@ -11,14 +12,20 @@ import org.signonce.runtime.rpc.Endpoint;
  * @param minHedgeDelayMillis the least wait for that quorum before the other operators are asked
  * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
  * @param trustedGateways gateways of the same acquirer, whose time bound is used while the ledger is unreachable
+ * @param minQuorumOverlap the receiver's own floor on a committee's 2k - n; the network's applies if it is higher
  */
 public record ReceiverOptions(
-        boolean askAllGuarantors, int minHedgeDelayMillis, int maxHedgeDelayMillis, List<Endpoint> trustedGateways) {
-    public static final ReceiverOptions DEFAULTS = new ReceiverOptions(false, 20, 150, List.of());
+        boolean askAllGuarantors,
+        int minHedgeDelayMillis,
+        int maxHedgeDelayMillis,
+        List<Endpoint> trustedGateways,
+        int minQuorumOverlap) {
+    public static final ReceiverOptions DEFAULTS = new ReceiverOptions(false, 20, 150, List.of(), 1);
 
     public ReceiverOptions {
         Arguments.requirePositive("minHedgeDelayMillis", minHedgeDelayMillis);
         Arguments.requireInRange("maxHedgeDelayMillis", maxHedgeDelayMillis, minHedgeDelayMillis, 60_000);
+        Arguments.requireInRange("minQuorumOverlap", minQuorumOverlap, 1, Committee.MAX_SIZE);
         trustedGateways = List.copyOf(trustedGateways);
     }
 }

@@ -22,25 +22,25 @@ final class VoteReporter {
         this.watchtowers = watchtowers;
     }
 
-    /** Sends the votes of {@code requests} that have not been sent yet. */
-    void reportVotes(List<? extends CertificateRequest> requests) {
+    /** Sends the votes of {@code tallies} that have not been sent yet. */
+    void reportVotes(List<? extends VoteTally<?>> tallies) {
         if (directory.watchtowerGroups().isEmpty()) {
             return;
         }
         Map<Integer, List<Certificate>> votesByGroup = new TreeMap<>();
         Map<Integer, List<Certificate>> conflictsByGroup = new TreeMap<>();
-        for (CertificateRequest request : requests) {
+        for (VoteTally<?> tally : tallies) {
             // The ledger itself compares a certificate with those that it has settled.
-            boolean isConflict = request.hasConflict && request.getCertificate() == null;
-            int firstIndex = isConflict && !request.isConflictReported ? 0 : request.reportedVoteCount;
-            if (firstIndex < request.votes.size()) {
+            boolean isConflict = tally.hasConflict && tally.getCertificate() == null;
+            int firstIndex = isConflict && !tally.isConflictReported ? 0 : tally.reportedVoteCount;
+            if (firstIndex < tally.votes.size()) {
                 int group = directory.getWatchtowerGroupIndex(
-                        request.getPayment().spend().partitionKey());
+                        tally.request.getPayment().spend().partitionKey());
                 (isConflict ? conflictsByGroup : votesByGroup)
                         .computeIfAbsent(group, _ -> new ArrayList<>())
-                        .add(selectVotes(request, firstIndex));
-                request.reportedVoteCount = request.votes.size();
-                request.isConflictReported |= isConflict;
+                        .add(selectVotes(tally, firstIndex));
+                tally.reportedVoteCount = tally.votes.size();
+                tally.isConflictReported |= isConflict;
             }
         }
         votesByGroup.forEach((group, votes) -> environment.offloadIfLarge(
@@ -51,12 +51,12 @@ final class VoteReporter {
                 (group, votes) -> watchtowers.reportConflicts(group, new CertificateBundle(votes).encode()));
     }
 
-    private static Certificate selectVotes(CertificateRequest request, int firstIndex) {
-        Certificate certificate = request.getCertificate();
-        if (firstIndex == 0 && certificate != null && certificate.votes().size() == request.votes.size()) {
+    private static Certificate selectVotes(VoteTally<?> tally, int firstIndex) {
+        Certificate certificate = tally.getCertificate();
+        if (firstIndex == 0 && certificate != null && certificate.votes().size() == tally.votes.size()) {
             return certificate;
         }
         return new Certificate(
-                request.getPayment().signedSpend(), request.votes.subList(firstIndex, request.votes.size()));
+                tally.request.getPayment().signedSpend(), tally.votes.subList(firstIndex, tally.votes.size()));
     }
 }

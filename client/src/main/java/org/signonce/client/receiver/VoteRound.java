@@ -11,6 +11,7 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
@@ -30,9 +31,9 @@ final class VoteRound<T extends CertificateRequest> {
     private final Context context;
     private final Committee committee;
     private final CollectionPurpose purpose;
-    private final List<T> requests;
+    private final List<VoteTally<T>> tallies;
     private final Duration callTimeout;
-    private final Consumer<List<T>> listener;
+    private final Consumer<List<CollectionResult<T>>> listener;
     /** The number of payments that each member has been asked for and has not answered. */
     private final int[] outstandingCounts;
 
@@ -57,29 +58,32 @@ final class VoteRound<T extends CertificateRequest> {
             CollectionPurpose purpose,
             List<T> requests,
             Duration callTimeout,
-            Consumer<List<T>> listener) {
+            Consumer<List<CollectionResult<T>>> listener) {
         this.context = context;
         this.committee = committee;
         this.purpose = purpose;
-        this.requests = requests;
+        this.tallies = new ArrayList<>(requests.size());
+        for (T request : requests) {
+            tallies.add(new VoteTally<>(request, committee.threshold()));
+        }
         this.callTimeout = callTimeout;
         this.listener = listener;
         this.outstandingCounts = new int[committee.size()];
-        this.undecidedCount = requests.size();
+        this.undecidedCount = tallies.size();
     }
 
     void start() {
-        QuorumRule rule = createRule();
+        TallyRule rule = createRule();
         int[] ranking = context.selector.rankMembers(committee, rule.excludedMask());
         int firstQuorumSize = 0;
-        for (T request : requests) {
-            firstQuorumSize = Math.max(firstQuorumSize, rule.getRequiredVotes(request));
+        for (VoteTally<T> tally : tallies) {
+            firstQuorumSize = Math.max(firstQuorumSize, rule.getRequiredVotes(tally));
         }
         List<PublicKey> firstQuorum = new ArrayList<>();
         for (int rank = 0; rank < ranking.length && ranking.length >= committee.threshold(); rank++) {
             PublicKey operator = committee.operators().get(ranking[rank]);
             if (context.selector.selectOperator(operator, rank < firstQuorumSize)) {
-                askMember(ranking[rank], requests);
+                askMember(ranking[rank], tallies);
             }
             if (rank < firstQuorumSize) {
                 firstQuorum.add(operator);
@@ -87,7 +91,7 @@ final class VoteRound<T extends CertificateRequest> {
         }
         OperatorSelector.HedgeDelays delays = context.selector.beginRound(firstQuorum);
         hedgeTimer = context.environment.schedule(Duration.ofMillis(delays.earlyMillis()), () -> hedgeEarly(delays));
-        advance(requests);
+        advance(tallies);
     }
 
     private void hedgeEarly(OperatorSelector.HedgeDelays delays) {
@@ -107,35 +111,35 @@ final class VoteRound<T extends CertificateRequest> {
                 getStatistics(member).recordLatency(2.0 * delayMillis);
             }
         }
-        askOtherMembers(requests);
-        advance(requests);
+        askOtherMembers(tallies);
+        advance(tallies);
     }
 
-    private void askOtherMembers(List<T> candidates) {
+    private void askOtherMembers(List<VoteTally<T>> candidates) {
         int excludedMask = createRule().excludedMask();
         for (int member = 0; member < committee.size(); member++) {
             int memberBit = 1 << member;
-            List<T> unasked = new ArrayList<>();
-            for (T request : candidates) {
-                if (((request.askedMask | excludedMask) & memberBit) == 0 && !request.isDecided()) {
-                    unasked.add(request);
+            List<VoteTally<T>> unasked = new ArrayList<>();
+            for (VoteTally<T> tally : candidates) {
+                if (((tally.askedMask | excludedMask) & memberBit) == 0 && !tally.isDecided()) {
+                    unasked.add(tally);
                 }
             }
             askMember(member, unasked);
         }
     }
 
-    private void askMember(int member, List<T> candidates) {
+    private void askMember(int member, List<VoteTally<T>> candidates) {
         OperatorSelector.Statistics statistics = getStatistics(member);
-        List<T> asked = new ArrayList<>(candidates.size());
+        List<VoteTally<T>> asked = new ArrayList<>(candidates.size());
         List<Payment> payments = new ArrayList<>(candidates.size());
-        for (T request : candidates) {
-            request.askedMask |= 1 << member;
-            if (statistics.isSaturated() || request.isAbandoned()) {
-                request.addRefusal(member, RefusalCode.OVERLOADED);
+        for (VoteTally<T> tally : candidates) {
+            tally.askedMask |= 1 << member;
+            if (statistics.isSaturated() || tally.request.isAbandoned()) {
+                tally.addRefusal(member, RefusalCode.OVERLOADED);
             } else {
-                asked.add(request);
-                payments.add(request.getPayment());
+                asked.add(tally);
+                payments.add(tally.request.getPayment());
             }
         }
         if (asked.isEmpty()) {
@@ -145,33 +149,41 @@ final class VoteRound<T extends CertificateRequest> {
         statistics.addOutstandingPayments(asked.size());
         context.requestedVotes.add(asked.size());
         long askedNanos = context.environment.getMonotonicNanos();
-        context.guarantors.requestVotes(
-                committee.operators().get(member),
-                payments,
-                callTimeout,
-                outcomes -> handleOutcomes(member, asked, outcomes, askedNanos));
+        PublicKey operator = committee.operators().get(member);
+        Consumer<List<VoteOutcome>> callback = outcomes -> handleOutcomes(member, asked, outcomes, askedNanos);
+        switch (purpose) {
+            case CollectionPurpose.Completion(List<ReversalProof> proofs)
+            when !proofs.isEmpty() ->
+                context.guarantors.markReversed(operator, payments, proofs, callTimeout, callback);
+            case CollectionPurpose.Completion _, CollectionPurpose.Acceptance _ ->
+                context.guarantors.requestVotes(operator, payments, callTimeout, callback);
+        }
     }
 
-    private void handleOutcomes(int member, List<T> asked, List<VoteOutcome> outcomes, long askedNanos) {
+    private void handleOutcomes(int member, List<VoteTally<T>> asked, List<VoteOutcome> outcomes, long askedNanos) {
         OperatorSelector.Statistics statistics = getStatistics(member);
         outstandingCounts[member] -= outcomes.size();
         statistics.addOutstandingPayments(-outcomes.size());
-        List<T> answered = new ArrayList<>(outcomes.size());
+        List<VoteTally<T>> answered = new ArrayList<>(outcomes.size());
         boolean hasVote = false;
         for (VoteOutcome outcome : outcomes) {
-            T request = asked.get(outcome.index());
-            answered.add(request);
+            VoteTally<T> tally = asked.get(outcome.index());
+            answered.add(tally);
             switch (outcome) {
                 case VoteOutcome.Voted voted
                 when voted.vote().verify() -> {
-                    request.addVote(member, voted.vote());
+                    tally.addVote(member, voted.vote());
                     hasVote = true;
                 }
                 case VoteOutcome.Voted _ -> {
                     context.invalidVotes.increment();
-                    request.addRefusal(member, RefusalCode.UNAVAILABLE);
+                    tally.addRefusal(member, RefusalCode.UNAVAILABLE);
                 }
-                case VoteOutcome.Refused refused -> request.addRefusal(member, refused.code());
+                // A completion must outlast an operator that lags, such as one that does not know the committee yet.
+                case VoteOutcome.Refused refused
+                when purpose instanceof CollectionPurpose.Completion && !refused.isMark() ->
+                    tally.addRefusal(member, RefusalCode.UNAVAILABLE);
+                case VoteOutcome.Refused refused -> tally.addRefusal(member, refused.code());
             }
         }
         if (hasVote) {
@@ -181,21 +193,21 @@ final class VoteRound<T extends CertificateRequest> {
     }
 
     /** Decides what can be decided, asks further operators where one has failed, and reports votes when due. */
-    private void advance(List<T> changed) {
-        QuorumRule rule = createRule();
+    private void advance(List<VoteTally<T>> changed) {
+        TallyRule rule = createRule();
         int committeeMask = (int) ((1L << committee.size()) - 1);
-        List<T> decided = new ArrayList<>();
-        List<T> failing = new ArrayList<>();
-        for (T request : changed) {
-            if (request.isDecided()) {
+        List<CollectionResult<T>> decided = new ArrayList<>();
+        List<VoteTally<T>> failing = new ArrayList<>();
+        for (VoteTally<T> tally : changed) {
+            if (tally.isDecided()) {
                 continue;
             }
-            if (rule.tryDecide(request)) {
-                decided.add(request);
-            } else if ((request.failedMask | (request.askedMask & rule.excludedMask())) != 0
-                    && (request.askedMask | rule.excludedMask()) != committeeMask
-                    && !awaitsRacedAnswers(request)) {
-                failing.add(request);
+            if (rule.tryDecide(tally)) {
+                decided.add(tally.getResult());
+            } else if ((tally.failedMask | (tally.askedMask & rule.excludedMask())) != 0
+                    && (tally.askedMask | rule.excludedMask()) != committeeMask
+                    && !awaitsRacedAnswers(tally)) {
+                failing.add(tally);
             }
         }
         undecidedCount -= decided.size();
@@ -217,8 +229,8 @@ final class VoteRound<T extends CertificateRequest> {
      * After a conflict, the answers that are still due may rule a quorum out. Waiting for them, at most until the hedge
      * delay, also puts a shard's raced payments into one further request instead of one per answer.
      */
-    private static boolean awaitsRacedAnswers(CertificateRequest request) {
-        return request.hasConflict && (request.askedMask & ~(request.votedMask | request.failedMask)) != 0;
+    private static boolean awaitsRacedAnswers(VoteTally<?> tally) {
+        return tally.hasConflict && (tally.askedMask & ~(tally.votedMask | tally.failedMask)) != 0;
     }
 
     private void scheduleReport() {
@@ -235,7 +247,7 @@ final class VoteRound<T extends CertificateRequest> {
             reportTimer.cancel();
             reportTimer = null;
         }
-        context.reporter.reportVotes(requests);
+        context.reporter.reportVotes(tallies);
     }
 
     /** A final refusal counts against an operator only if the others certified the spend. */
@@ -243,20 +255,23 @@ final class VoteRound<T extends CertificateRequest> {
         for (int member = 0; member < committee.size(); member++) {
             int askedCount = 0;
             int failedCount = 0;
-            for (T request : requests) {
-                int excusedMask = request.getCertificate() == null ? request.finalRefusalMask : 0;
-                askedCount += (request.askedMask >> member) & 1;
-                failedCount += ((request.failedMask & ~excusedMask) >> member) & 1;
+            for (VoteTally<T> tally : tallies) {
+                int ignoredRefusalMask = tally.getCertificate() == null ? tally.finalRefusalMask : 0;
+                askedCount += (tally.askedMask >> member) & 1;
+                failedCount += ((tally.failedMask & ~ignoredRefusalMask) >> member) & 1;
             }
             if (askedCount > 0) {
-                getStatistics(member).recordFailureRatio((double) failedCount / requests.size());
+                getStatistics(member).recordFailureRatio((double) failedCount / tallies.size());
             }
         }
     }
 
-    private QuorumRule createRule() {
-        int excludedMask = purpose == CollectionPurpose.ACCEPTANCE ? context.registry.getConvictedMask(committee) : 0;
-        return new QuorumRule(committee, excludedMask, purpose);
+    private TallyRule createRule() {
+        return switch (purpose) {
+            case CollectionPurpose.Acceptance _ ->
+                new TallyRule(committee, context.registry.getConvictedMask(committee), false);
+            case CollectionPurpose.Completion _ -> new TallyRule(committee, 0, true);
+        };
     }
 
     private OperatorSelector.Statistics getStatistics(int member) {

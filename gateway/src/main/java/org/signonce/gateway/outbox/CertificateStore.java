@@ -3,10 +3,10 @@ package org.signonce.gateway.outbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.signonce.client.receiver.CertificateRequest;
+import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
@@ -29,23 +29,25 @@ public final class CertificateStore {
     }
 
     /**
-     * Stores the certificates of {@code requests}, all of which must have one. For each bundle, {@code callback}
+     * Stores the certificates of {@code requests}. For each bundle, {@code callback}
      * receives its requests and whether it became durable on two gateways.
      */
     public <T extends CertificateRequest> void storeCertificates(
-            List<T> requests, BiConsumer<List<T>, Boolean> callback) {
-        Map<Integer, List<T>> requestsByPartition = new TreeMap<>();
-        for (T request : requests) {
+            List<CollectionResult.Certified<T>> requests, BiConsumer<List<T>, Boolean> callback) {
+        Map<Integer, List<CollectionResult.Certified<T>>> requestsByPartition = new TreeMap<>();
+        for (CollectionResult.Certified<T> request : requests) {
             int partition = directory.getLedgerPartitionIndex(
-                    request.getPayment().spend().partitionKey());
+                    request.certificate().spend().partitionKey());
             requestsByPartition
                     .computeIfAbsent(partition, _ -> new ArrayList<>())
                     .add(request);
         }
-        requestsByPartition.forEach((partition, bundled) -> {
-            List<Certificate> certificates = new ArrayList<>(bundled.size());
-            for (T request : bundled) {
-                certificates.add(Objects.requireNonNull(request.getCertificate()));
+        requestsByPartition.forEach((partition, results) -> {
+            List<T> bundled = new ArrayList<>(results.size());
+            List<Certificate> certificates = new ArrayList<>(results.size());
+            for (CollectionResult.Certified<T> result : results) {
+                bundled.add(result.request());
+                certificates.add(result.certificate());
             }
             environment.offloadIfLarge(
                     certificates.size(),

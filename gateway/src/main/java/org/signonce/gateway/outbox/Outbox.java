@@ -31,7 +31,9 @@ public final class Outbox {
     private final long takeoverDelayMillis;
     private final long incarnation;
     private final LinkedHashSet<OutboxEntry> ownEntries = new LinkedHashSet<>();
+    private final List<Endpoint> peers;
     private @Nullable Processor processor;
+    private @Nullable OutboxRebuilder rebuilder;
     private long nextSequence;
     private long lastTickMillis;
 
@@ -49,6 +51,7 @@ public final class Outbox {
             Environment environment, NetworkId networkId, GatewayConfig config, OutboxKind kind, List<Endpoint> peers) {
         this.environment = environment;
         this.kind = kind;
+        this.peers = peers;
         RecordLog log = environment.getStorage().openLog(kind.getLogName());
         this.store = new OutboxStore(environment, networkId, log, config.maxOutboxBytes());
         this.replicator = new OutboxReplicator(environment, kind, peers);
@@ -57,10 +60,11 @@ public final class Outbox {
     }
 
     public static void initialize(Storage storage, OutboxKind kind) {
+        OutboxRebuilder.initialize(storage, kind);
         storage.createLog(kind.getLogName()).close(() -> {});
     }
 
-    /** Recovers the log, serves the peers and starts the heartbeats. */
+    /** Recovers the log, copies what it lacks from the peers, serves the peers and starts the heartbeats. */
     public void start(Processor entryProcessor) {
         processor = entryProcessor;
         Counter takeovers = environment
@@ -78,6 +82,8 @@ public final class Outbox {
         Network network = environment.getNetwork();
         network.register(kind.createReplicateMethod(), (_, record, reply) -> replica.handleRecord(record, reply));
         network.register(kind.createHeartbeatMethod(), (_, beat, reply) -> replica.handleHeartbeat(beat, reply));
+        rebuilder = new OutboxRebuilder(environment, kind, store, peers, replica::holdEntry);
+        rebuilder.start();
         registerGauge("entries", "Unfinished outbox entries, with copies held for peers.", store::getEntryCount);
         registerGauge("bytes", "Log bytes from the oldest unfinished entry on.", store::getRetainedBytes);
         registerGauge("reachable_peers", "Peers that can store a copy.", replicator::countReachablePeers);
@@ -91,7 +97,7 @@ public final class Outbox {
      */
     public void append(int route, long timeBoundMillis, byte[] payload, Consumer<Boolean> callback) {
         OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, route, timeBoundMillis, payload);
-        OutboxEntry entry = store.append(record, true);
+        OutboxEntry entry = store.append(record, OutboxEntry.Origin.CREATED);
         ownEntries.add(entry);
         store.awaitDurable(replicator.replicate(record, callback));
         Objects.requireNonNull(processor).processEntry(entry);
@@ -111,6 +117,11 @@ public final class Outbox {
     /** Returns whether there is capacity for a new record and a peer to store its copy. */
     public boolean isWritable() {
         return store.hasCapacity() && replicator.isAvailable();
+    }
+
+    /** Returns whether this disk holds its share of the group's records, so that another disk may be replaced. */
+    public boolean isRebuilt() {
+        return rebuilder != null && rebuilder.isComplete();
     }
 
     public boolean isHalfFull() {
@@ -134,7 +145,9 @@ public final class Outbox {
         }
         long ageMillis = environment.getMonotonicMillis() - oldest.getStoredAtMillis();
         // Only ledger time measures the part of the age that precedes a restart.
-        return oldest.isRecovered ? Math.max(ageMillis, timeBoundMillis - oldest.timeBoundMillis) : ageMillis;
+        return oldest.origin == OutboxEntry.Origin.RECOVERED
+                ? Math.max(ageMillis, timeBoundMillis - oldest.timeBoundMillis)
+                : ageMillis;
     }
 
     /** Makes the releases so far known to the peers and durable, so that nobody repeats that work after a stop. */
@@ -161,10 +174,10 @@ public final class Outbox {
         long sequenceLimit = nextSequence;
         for (OutboxEntry entry : ownEntries) {
             if (liveSequences.size() == Heartbeat.MAX_LIVE_SEQUENCES) {
-                sequenceLimit = entry.sequence;
+                sequenceLimit = entry.id.sequence();
                 break;
             }
-            liveSequences.add(entry.sequence);
+            liveSequences.add(entry.id.sequence());
         }
         return new Heartbeat(incarnation, Objects.requireNonNull(processor).isStalled(), sequenceLimit, liveSequences);
     }

@@ -5,10 +5,9 @@ import org.jspecify.annotations.Nullable;
 /** The in-memory index of one unfinished record. Its payload is on disk, and in memory while the cache has capacity. */
 public final class OutboxEntry {
     final long position;
-    final long incarnation;
-    final long sequence;
+    final RecordId id;
     final long timeBoundMillis;
-    final boolean isRecovered;
+    final Origin origin;
     byte @Nullable [] cachedPayload;
     boolean isReleased;
 
@@ -16,15 +15,23 @@ public final class OutboxEntry {
     private final int payloadBytes;
     private final long storedAtMillis;
 
-    OutboxEntry(long position, OutboxRecord record, long storedAtMillis, boolean isRecovered) {
+    /** How an entry came into this process. */
+    enum Origin {
+        CREATED,
+        /** A peer sent it at its creation. */
+        REPLICATED,
+        /** It is older than this process, and comes from the log or from a peer. */
+        RECOVERED
+    }
+
+    OutboxEntry(long position, OutboxRecord record, long storedAtMillis, Origin origin) {
         this.position = position;
-        this.incarnation = record.incarnation();
-        this.sequence = record.sequence();
+        this.id = record.getId();
         this.route = record.route();
         this.payloadBytes = record.payload().length;
         this.timeBoundMillis = record.timeBoundMillis();
         this.storedAtMillis = storedAtMillis;
-        this.isRecovered = isRecovered;
+        this.origin = origin;
     }
 
     public int getRoute() {

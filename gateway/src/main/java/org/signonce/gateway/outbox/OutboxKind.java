@@ -8,16 +8,18 @@ import org.signonce.protocol.rpc.Method;
 /** The outboxes of a gateway. Each has its own log, so that long-lived work in one does not retain the other's. */
 public enum OutboxKind {
     /** Certificate bundles that await the ledger's receipt. The route is the ledger partition. */
-    CERTIFICATES("certificates", 410),
+    CERTIFICATES("certificates", 410, 414),
     /** Reversed payments that await a quorum. The route is the committee ID. */
-    COMPLETIONS("completions", 412);
+    COMPLETIONS("completions", 412, 415);
 
     private final String logName;
     private final int firstMethodId;
+    private final int copyMethodId;
 
-    OutboxKind(String logName, int firstMethodId) {
+    OutboxKind(String logName, int firstMethodId, int copyMethodId) {
         this.logName = logName;
         this.firstMethodId = firstMethodId;
+        this.copyMethodId = copyMethodId;
     }
 
     String getLogName() {
@@ -25,14 +27,19 @@ public enum OutboxKind {
     }
 
     Method<OutboxRecord, Empty> createReplicateMethod() {
-        return createMethod(firstMethodId, "replicate", Codec.of(OutboxRecord::readFrom));
+        return createMethod(firstMethodId, "replicate", Codec.of(OutboxRecord::readFrom), Empty.CODEC);
     }
 
     Method<Heartbeat, Empty> createHeartbeatMethod() {
-        return createMethod(firstMethodId + 1, "heartbeat", Codec.of(Heartbeat::readFrom));
+        return createMethod(firstMethodId + 1, "heartbeat", Codec.of(Heartbeat::readFrom), Empty.CODEC);
     }
 
-    private <Q> Method<Q, Empty> createMethod(int id, String verb, Codec<Q> requestCodec) {
-        return new Method<>(id, "gateway." + verb + "_" + logName, Access.SAME_ORGANIZATION, requestCodec, Empty.CODEC);
+    Method<CopyRequest, CopyPage> createCopyMethod() {
+        return createMethod(copyMethodId, "copy", Codec.of(CopyRequest::readFrom), Codec.of(CopyPage::readFrom));
+    }
+
+    private <Q, R> Method<Q, R> createMethod(int id, String verb, Codec<Q> requestCodec, Codec<R> responseCodec) {
+        return new Method<>(
+                id, "gateway." + verb + "_" + logName, Access.SAME_ORGANIZATION, requestCodec, responseCodec);
     }
 }

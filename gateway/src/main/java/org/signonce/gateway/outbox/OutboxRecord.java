@@ -24,6 +24,10 @@ record OutboxRecord(long incarnation, long sequence, int route, long timeBoundMi
                 reader.readBytes("payload", Network.MAX_MESSAGE_BYTES));
     }
 
+    RecordId getId() {
+        return new RecordId(incarnation, sequence);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeLong(incarnation)

@@ -47,20 +47,17 @@ final class OutboxReplica {
     }
 
     void holdEntry(OutboxEntry entry) {
-        OutboxEntry duplicate =
-                recordContact(entry.incarnation).entriesBySequence.put(entry.sequence, entry);
-        if (duplicate != null) {
-            store.release(duplicate);
-        }
+        recordContact(entry.id.incarnation()).entriesBySequence.put(entry.id.sequence(), entry);
     }
 
     void handleRecord(OutboxRecord record, Responder<Empty> responder) {
-        if (!recordContact(record.incarnation()).entriesBySequence.containsKey(record.sequence())) {
+        recordContact(record.incarnation());
+        if (!store.contains(record.getId())) {
             if (!store.hasCapacity()) {
                 responder.fail(ErrorCode.OVERLOADED, "the outbox is full");
                 return;
             }
-            holdEntry(store.append(record, false));
+            holdEntry(store.append(record, OutboxEntry.Origin.REPLICATED));
         }
         store.awaitDurable(() -> responder.respond(Empty.INSTANCE));
     }
@@ -75,7 +72,7 @@ final class OutboxReplica {
                 .iterator();
         while (entries.hasNext()) {
             OutboxEntry entry = entries.next();
-            if (!liveSequences.contains(entry.sequence)) {
+            if (!liveSequences.contains(entry.id.sequence())) {
                 entries.remove();
                 store.release(entry);
             }

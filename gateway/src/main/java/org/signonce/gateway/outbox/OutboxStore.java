@@ -1,7 +1,10 @@
 package org.signonce.gateway.outbox;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
@@ -23,7 +26,7 @@ final class OutboxStore {
     private static final int RECORD_HEADER_BYTES = 48;
     private static final long MAX_CACHED_BYTES = 32 << 20;
     private static final long MAX_PENDING_BYTES = 64 << 20;
-    /** Bounds the index at about 200 MB. */
+    /** Bounds the index at about 250 MB. */
     private static final int MAX_ENTRY_COUNT = 1 << 20;
 
     private final Environment environment;
@@ -31,6 +34,8 @@ final class OutboxStore {
     private final RecordLog log;
     private final long maxBytes;
     private final LinkedHashSet<OutboxEntry> entries = new LinkedHashSet<>();
+    private final TreeMap<RecordId, OutboxEntry> entriesById = new TreeMap<>();
+    private int copyReadCount;
     private long cachedBytes;
     private long checkpointPosition;
     /** The position after the newest record that is not a checkpoint. */
@@ -49,12 +54,13 @@ final class OutboxStore {
         log.replay(log.getStartPosition(), logged -> {
             ByteReader reader = new ByteReader(networkId, logged.payload());
             if (readTag(reader) == RECORD_TAG) {
-                entries.add(new OutboxEntry(logged.position(), OutboxRecord.readFrom(reader), nowMillis, true));
+                addEntry(new OutboxEntry(
+                        logged.position(), OutboxRecord.readFrom(reader), nowMillis, OutboxEntry.Origin.RECOVERED));
                 recordEndPosition = logged.getNextPosition();
             } else {
                 checkpointPosition = reader.readVarint();
                 while (!entries.isEmpty() && entries.getFirst().position < checkpointPosition) {
-                    entries.removeFirst();
+                    release(entries.getFirst());
                 }
             }
         });
@@ -63,16 +69,16 @@ final class OutboxStore {
         return List.copyOf(entries);
     }
 
-    OutboxEntry append(OutboxRecord record, boolean isCacheable) {
+    OutboxEntry append(OutboxRecord record, OutboxEntry.Origin origin) {
         ByteWriter writer = new ByteWriter(record.payload().length + RECORD_HEADER_BYTES);
         long position = log.append(writer.writeByte(FORMAT_VERSION)
                 .writeByte(RECORD_TAG)
                 .write(record)
                 .toByteArray());
         recordEndPosition = log.getEndPosition();
-        OutboxEntry entry = new OutboxEntry(position, record, environment.getMonotonicMillis(), false);
-        entries.add(entry);
-        if (isCacheable && cachedBytes + record.payload().length <= MAX_CACHED_BYTES) {
+        OutboxEntry entry = new OutboxEntry(position, record, environment.getMonotonicMillis(), origin);
+        addEntry(entry);
+        if (origin == OutboxEntry.Origin.CREATED && cachedBytes + record.payload().length <= MAX_CACHED_BYTES) {
             entry.cachedPayload = record.payload();
             cachedBytes += record.payload().length;
         }
@@ -89,15 +95,39 @@ final class OutboxStore {
             callback.accept(entry.cachedPayload);
             return;
         }
-        log.read(entry.position, bytes -> {
-            ByteReader reader = new ByteReader(networkId, bytes);
-            readTag(reader);
-            callback.accept(OutboxRecord.readFrom(reader).payload());
-        });
+        log.read(entry.position, bytes -> callback.accept(decodeRecord(bytes).payload()));
+    }
+
+    /** Reads the records of unfinished entries, in any order. The entries may be released meanwhile. */
+    void readRecords(List<OutboxEntry> requested, Consumer<List<OutboxRecord>> callback) {
+        List<OutboxRecord> records = new ArrayList<>();
+        if (requested.isEmpty()) {
+            callback.accept(records);
+        }
+        copyReadCount += requested.size();
+        for (OutboxEntry entry : requested) {
+            log.read(entry.position, bytes -> {
+                copyReadCount--;
+                records.add(decodeRecord(bytes));
+                if (records.size() == requested.size()) {
+                    callback.accept(records);
+                }
+            });
+        }
+    }
+
+    boolean contains(RecordId id) {
+        return entriesById.containsKey(id);
+    }
+
+    /** Returns a view of the unfinished entries from {@code startId} on, in order of ID. */
+    NavigableMap<RecordId, OutboxEntry> getEntriesFrom(RecordId startId) {
+        return entriesById.tailMap(startId, true);
     }
 
     void release(OutboxEntry entry) {
         entries.remove(entry);
+        entriesById.remove(entry.id, entry);
         entry.isReleased = true;
         if (entry.cachedPayload != null) {
             cachedBytes -= entry.cachedPayload.length;
@@ -108,7 +138,8 @@ final class OutboxStore {
     /** Logs a checkpoint if the oldest unfinished record has changed, then deletes the records before it. */
     void writeCheckpoint() {
         long position = getOldestPosition();
-        if (position > checkpointPosition) {
+        // A checkpoint could delete a released record that is still being read.
+        if (position > checkpointPosition && copyReadCount == 0) {
             checkpointPosition = position;
             ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeByte(CHECKPOINT_TAG);
             log.append(writer.writeVarint(position).toByteArray(), () -> log.deleteBefore(position));
@@ -136,6 +167,21 @@ final class OutboxStore {
     @Nullable
     OutboxEntry getOldestEntry() {
         return entries.isEmpty() ? null : entries.getFirst();
+    }
+
+    /** The log holds a record twice if it arrived again after its release. */
+    private void addEntry(OutboxEntry entry) {
+        entries.add(entry);
+        OutboxEntry duplicate = entriesById.put(entry.id, entry);
+        if (duplicate != null) {
+            release(duplicate);
+        }
+    }
+
+    private OutboxRecord decodeRecord(byte[] bytes) {
+        ByteReader reader = new ByteReader(networkId, bytes);
+        readTag(reader);
+        return OutboxRecord.readFrom(reader);
     }
 
     private long getOldestPosition() {

@@ -2,6 +2,7 @@ package org.signonce.gateway.payment;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.GatewayConfig;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -28,6 +29,13 @@ public final class AdmissionControl {
     private int inFlightCount;
     private long congestedUntilMillis = Long.MIN_VALUE;
     private long refusingUntilMillis = Long.MIN_VALUE;
+
+    /**
+     * The capacity of one admitted payment.
+     *
+     * @param isSuspect whether the client was one of the {@link SuspectClients} at admission
+     */
+    record Permit(PaymentRequest request, long connectionId, long startMillis, boolean isSuspect) {}
 
     /** Committees share no guarantors, so each has its own limit. */
     private record CommitteeLoad(
@@ -61,18 +69,19 @@ public final class AdmissionControl {
         return inFlightCount;
     }
 
-    /** Reserves capacity until {@link #release}. The committee of the payment must be registered. */
-    boolean tryAdmit(PaymentAttempt attempt) {
-        attempt.isSuspect = suspects.contains(attempt);
-        if (attempt.isSuspect && !suspectLimiter.tryAcquire(getClient(attempt.request), MAX_SUSPECT_PAYMENTS)) {
-            return false;
+    /** Reserves capacity until {@link #release}, or returns null. The committee of the payment must be registered. */
+    @Nullable
+    Permit tryAdmit(PaymentRequest request, long connectionId, long nowMillis) {
+        Permit permit = new Permit(request, connectionId, nowMillis, suspects.contains(request, connectionId));
+        if (permit.isSuspect && !suspectLimiter.tryAcquire(getClient(request), MAX_SUSPECT_PAYMENTS)) {
+            return null;
         }
-        if (tryAcquireSlot(attempt.request, attempt.connectionId, attempt.startMillis)) {
+        if (tryAcquireSlot(request, connectionId, nowMillis)) {
             inFlightCount++;
-            return true;
+            return permit;
         }
-        releaseSuspect(attempt);
-        return false;
+        releaseSuspect(permit);
+        return null;
     }
 
     private boolean tryAcquireSlot(PaymentRequest request, long connectionId, long nowMillis) {
@@ -99,26 +108,26 @@ public final class AdmissionControl {
     }
 
     /** Frees the capacity of a payment on which no work remains, which may be after its deadline. */
-    void release(PaymentAttempt attempt, PaymentOutcome outcome, long nowMillis) {
-        PaymentRequest request = attempt.request;
+    void release(Permit permit, PaymentOutcome outcome, boolean isCertified, long nowMillis) {
+        PaymentRequest request = permit.request;
         CommitteeLoad load = getLoad(request);
-        if (attempt.getCertificate() != null) {
-            load.limit.recordCompletion(nowMillis, nowMillis - attempt.startMillis, request.timeoutMillis());
+        if (isCertified) {
+            load.limit.recordCompletion(nowMillis, nowMillis - permit.startMillis, request.timeoutMillis());
             updateCongestion(load, nowMillis);
         }
         load.clients.release(getClient(request));
         if (request.credential() == null) {
-            load.anonymousConnections.release(attempt.connectionId);
+            load.anonymousConnections.release(permit.connectionId);
         }
-        releaseSuspect(attempt);
-        suspects.recordOutcome(attempt, outcome);
+        releaseSuspect(permit);
+        suspects.recordOutcome(request, permit.connectionId, outcome);
         inFlightCount--;
     }
 
     /** Notes that a payment reached its deadline, while the work on it may continue. */
-    void recordTimeout(PaymentAttempt attempt, long nowMillis) {
-        CommitteeLoad load = getLoad(attempt.request);
-        load.limit.recordTimeout(nowMillis, attempt.request.timeoutMillis());
+    void recordTimeout(Permit permit, long nowMillis) {
+        CommitteeLoad load = getLoad(permit.request);
+        load.limit.recordTimeout(nowMillis, permit.request.timeoutMillis());
         updateCongestion(load, nowMillis);
     }
 
@@ -128,9 +137,9 @@ public final class AdmissionControl {
         }
     }
 
-    private void releaseSuspect(PaymentAttempt attempt) {
-        if (attempt.isSuspect) {
-            suspectLimiter.release(getClient(attempt.request));
+    private void releaseSuspect(Permit permit) {
+        if (permit.isSuspect) {
+            suspectLimiter.release(getClient(permit.request));
         }
     }
 

@@ -26,6 +26,10 @@ final class AttemptTable {
             remove(retentions.removeFirst().attempt);
         }
         PaymentAttempt attempt = attemptsBySpend.get(request.payment().id());
+        if (attempt != null && !attempt.isJoinable(nowMillis)) {
+            remove(attempt);
+            return null;
+        }
         return attempt != null && attempt.matches(request) ? attempt : null;
     }
 

@@ -8,11 +8,17 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CollectionPurpose;
+import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.GatewayConfig;
+import org.signonce.gateway.group.GroupStateSynchronizer;
+import org.signonce.gateway.group.MerchantRegistry;
+import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.CertificateStore;
+import org.signonce.protocol.Certificate;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.Cancellable;
@@ -23,9 +29,16 @@ import org.signonce.runtime.Environment;
  *
  * <p>A payment is authorized and admitted, joins a batch of its committee, gets its certificate from the {@link
  * Receiver}, and is accepted once the outbox holds that certificate on two gateways. A certificate that forms after the
- * payment was refused or timed out is discarded.
+ * payment was refused or timed out is discarded. {@link PaymentAttempt} lists the states.
  */
 public final class PaymentService {
+    /**
+     * A merchant's request joins an attempt, or takes its stored outcome, only if the votes were requested less than this
+     * time ago. A reversal is final this long after the guarantors' marks, so a later submission never gets older votes.
+     * All gateways of a network must use the same value.
+     */
+    public static final Duration MAX_VOTE_AGE = Duration.ofMillis(400);
+
     private static final int MAX_TIMEOUT_MILLIS = 10_000;
     /** Deadlines within one batch are checked at most this often. */
     private static final long DEADLINE_RESOLUTION_MILLIS = 5;
@@ -36,8 +49,9 @@ public final class PaymentService {
     private final AdmissionControl admission;
     private final Receiver receiver;
     private final CertificateStore certificates;
-    private final RecentReversals reversals;
-    private final ReversalKeyCache reversalKeys;
+    private final RecentSpends recentSpends;
+    private final MerchantRegistry merchants;
+    private final GroupStateSynchronizer groupState;
     private final PaymentMetrics metrics;
     private final AttemptTable attempts = new AttemptTable();
     private final Map<Integer, PaymentBatcher> batchersByCommittee = new HashMap<>();
@@ -51,16 +65,18 @@ public final class PaymentService {
             AdmissionControl admission,
             Receiver receiver,
             CertificateStore certificates,
-            RecentReversals reversals,
-            ReversalKeyCache reversalKeys) {
+            RecentSpends recentSpends,
+            MerchantRegistry merchants,
+            GroupStateSynchronizer groupState) {
         this.environment = environment;
         this.config = config;
         this.authorizer = authorizer;
         this.admission = admission;
         this.receiver = receiver;
         this.certificates = certificates;
-        this.reversals = reversals;
-        this.reversalKeys = reversalKeys;
+        this.recentSpends = recentSpends;
+        this.merchants = merchants;
+        this.groupState = groupState;
         this.metrics = new PaymentMetrics(environment.getMetrics());
     }
 
@@ -73,12 +89,10 @@ public final class PaymentService {
     public void submitPayment(long connectionId, PaymentRequest request, PaymentListener listener) {
         long nowMillis = environment.getMonotonicMillis();
         RefusalCode refusal = authorizer.checkPayment(request);
-        if (refusal == null && reversals.contains(request.payment().spend())) {
+        if (refusal == null && recentSpends.isReversed(request.payment().spend())) {
             refusal = RefusalCode.REVERSED;
         }
-        if (refusal == null && reversalKeys.isKeyMissing(request.credential(), nowMillis)) {
-            refusal = RefusalCode.REVERSAL_KEY_UNREGISTERED;
-        }
+
         if (refusal == null) {
             PaymentAttempt running = attempts.findAttempt(request, nowMillis);
             refusal = running == null
@@ -94,7 +108,7 @@ public final class PaymentService {
 
     /** Returns false while every new payment is refused as unavailable. */
     public boolean isAdmitting() {
-        return !isStopping && certificates.isWritable();
+        return !isStopping && groupState.isSynchronized() && certificates.isWritable();
     }
 
     /** Refuses new payments from now on. Admitted ones continue. */
@@ -119,23 +133,47 @@ public final class PaymentService {
         if (!isAdmitting()) {
             return RefusalCode.UNAVAILABLE;
         }
-        RefusalCode refusal = receiver.checkCommittee(spend.committeeId());
+        int extraVotes = getExtraVotes(request);
+        RefusalCode refusal = receiver.checkCommittee(spend, extraVotes);
         if (refusal != null) {
             return refusal;
         }
-        int extraVotes =
-                Math.max(request.extraVotes(), spend.amount() >= config.extraVoteAmount() ? config.extraVotes() : 0);
-        long deadlineMillis = nowMillis + Math.min(request.timeoutMillis(), MAX_TIMEOUT_MILLIS);
-        PaymentAttempt attempt = new PaymentAttempt(request, extraVotes, connectionId, nowMillis, deadlineMillis);
-        if (!admission.tryAdmit(attempt)) {
+        GatewayCredential credential = request.credential();
+        if (credential != null && recentSpends.isPaymentIdTaken(spend)) {
+            return RefusalCode.WRONG_PAYMENT_ID;
+        }
+        AdmissionControl.Permit permit = admission.tryAdmit(request, connectionId, nowMillis);
+        if (permit == null) {
             return RefusalCode.OVERLOADED;
         }
+        long deadlineMillis = nowMillis + Math.min(request.timeoutMillis(), MAX_TIMEOUT_MILLIS);
+        boolean isMerchantKnown = credential == null || merchants.isRegistered(credential.merchant(), nowMillis);
+        PaymentAttempt attempt = new PaymentAttempt(permit, extraVotes, deadlineMillis, isMerchantKnown);
         attempt.tryAddListener(listener);
         attempts.add(attempt);
-        (attempt.isSuspect ? suspectBatchersByCommittee : batchersByCommittee)
-                .computeIfAbsent(spend.committeeId(), _ -> new PaymentBatcher(environment, config, this::startBatch))
-                .add(attempt);
+        if (isMerchantKnown) {
+            queueAttempt(attempt);
+        } else {
+            new MerchantCheck(attempt).start(nowMillis);
+        }
         return null;
+    }
+
+    /** The acquirer's demand does not apply to a spend to its owner, which may be leaving a weakened committee. */
+    private int getExtraVotes(PaymentRequest request) {
+        Spend spend = request.payment().spend();
+        boolean isDemanded = config.extraVotes() > 0
+                && spend.amount() >= config.extraVoteAmount()
+                && !spend.payee().key().equals(spend.owner());
+        return Math.max(request.extraVotes(), isDemanded ? config.extraVotes() : 0);
+    }
+
+    private void queueAttempt(PaymentAttempt attempt) {
+        (attempt.permit.isSuspect() ? suspectBatchersByCommittee : batchersByCommittee)
+                .computeIfAbsent(
+                        attempt.getPayment().spend().committeeId(),
+                        _ -> new PaymentBatcher(environment, config, this::startBatch))
+                .add(attempt);
     }
 
     private void startBatch(List<PaymentAttempt> admitted, Runnable onFinished) {
@@ -147,10 +185,11 @@ public final class PaymentService {
         for (PaymentAttempt attempt : admitted) {
             RefusalCode refusal = timeCheck.checkPayment(attempt.getPayment());
             if (refusal == null) {
+                attempt.transitionToVoting(nowMillis);
                 batch.add(attempt);
                 latestDeadlineMillis = Math.max(latestDeadlineMillis, attempt.deadlineMillis);
             } else {
-                endAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
+                finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), false, nowMillis);
             }
         }
         if (batch.isEmpty()) {
@@ -166,21 +205,27 @@ public final class PaymentService {
         }
     }
 
-    private void storeCertified(List<PaymentAttempt> decided, RunningBatch running) {
+    private void storeCertified(List<CollectionResult<PaymentAttempt>> decided, RunningBatch running) {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
-        List<PaymentAttempt> certified = new ArrayList<>(decided.size());
-        for (PaymentAttempt attempt : decided) {
-            RefusalCode refusal =
-                    attempt.getRefusal() == null ? timeCheck.checkPayment(attempt.getPayment()) : attempt.getRefusal();
-            if (attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis) {
-                endAttempt(attempt, attempt.getTimeoutOutcome(), nowMillis);
-            } else if (refusal != null) {
-                endAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
-            } else {
-                metrics.recordQuorumLatency(nowMillis - attempt.startMillis);
-                attempt.isStored = true;
-                certified.add(attempt);
+        List<CollectionResult.Certified<PaymentAttempt>> certified = new ArrayList<>(decided.size());
+        for (CollectionResult<PaymentAttempt> result : decided) {
+            PaymentAttempt attempt = result.request();
+            boolean isLate = attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis;
+            switch (result) {
+                case CollectionResult.Refused<PaymentAttempt> refused ->
+                    finishAttempt(
+                            attempt,
+                            isLate ? attempt.getTimeoutOutcome() : PaymentOutcome.ofRefusal(refused.code()),
+                            false,
+                            nowMillis);
+                case CollectionResult.Certified<PaymentAttempt> _
+                when isLate -> finishAttempt(attempt, attempt.getTimeoutOutcome(), true, nowMillis);
+                case CollectionResult.Certified<PaymentAttempt> quorum -> {
+                    if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {
+                        certified.add(quorum);
+                    }
+                }
             }
         }
         running.countEnded(decided.size() - certified.size());
@@ -190,36 +235,56 @@ public final class PaymentService {
         });
     }
 
+    /** Moves a certified attempt to STORING, or refuses it if a condition has changed since its admission. */
+    private boolean tryBeginStoring(
+            PaymentAttempt attempt, Certificate certificate, Receiver.TimeCheck timeCheck, long nowMillis) {
+        Spend spend = attempt.getPayment().spend();
+        RefusalCode refusal =
+                recentSpends.isReversed(spend) ? RefusalCode.REVERSED : timeCheck.checkPayment(attempt.getPayment());
+        if (refusal == null && attempt.request.credential() != null && !recentSpends.tryTakePaymentId(spend)) {
+            refusal = RefusalCode.WRONG_PAYMENT_ID;
+        }
+        if (refusal == null) {
+            metrics.recordQuorumLatency(nowMillis - attempt.permit.startMillis());
+            attempt.transitionToStoring(certificate);
+        } else {
+            finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), true, nowMillis);
+        }
+        return refusal == null;
+    }
+
     private void acceptStored(List<PaymentAttempt> stored, boolean isDurable) {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
         for (PaymentAttempt attempt : stored) {
             PaymentOutcome outcome = PaymentOutcome.PENDING;
-            if (isDurable && timeCheck.checkPayment(attempt.getPayment()) == null) {
-                outcome = attempt.request.includeCertificate()
-                        ? PaymentOutcome.ofCertificate(Objects.requireNonNull(attempt.getCertificate()))
-                        : PaymentOutcome.ACCEPTED;
+            if (recentSpends.isReversed(attempt.getPayment().spend())) {
+                outcome = PaymentOutcome.ofRefusal(RefusalCode.REVERSED);
+            } else if (isDurable && timeCheck.checkPayment(attempt.getPayment()) == null) {
+                outcome = attempt.getAcceptedOutcome();
             }
-            endAttempt(attempt, outcome, nowMillis);
+            finishAttempt(attempt, outcome, true, nowMillis);
         }
     }
 
-    /** Ends the work on {@code attempt}. Its deadline may already have given it another outcome. */
-    private void endAttempt(PaymentAttempt attempt, PaymentOutcome outcome, long nowMillis) {
-        if (attempt.getOutcome() == null) {
-            deliverOutcome(attempt, outcome, nowMillis);
+    /** Ends the work on {@code attempt}. If it has expired, its caller already has another outcome. */
+    private void finishAttempt(PaymentAttempt attempt, PaymentOutcome outcome, boolean isCertified, long nowMillis) {
+        boolean hasExpired = attempt.getOutcome() != null;
+        attempt.transitionToFinished(outcome);
+        if (!hasExpired) {
+            deliverOutcome(attempt, nowMillis);
         }
-        admission.release(attempt, outcome, nowMillis);
+        admission.release(attempt.permit, outcome, isCertified, nowMillis);
     }
 
-    private void deliverOutcome(PaymentAttempt attempt, PaymentOutcome outcome, long nowMillis) {
-        long latencyMillis = nowMillis - attempt.startMillis;
+    private void deliverOutcome(PaymentAttempt attempt, long nowMillis) {
+        PaymentOutcome outcome = Objects.requireNonNull(attempt.getOutcome());
         metrics.countOutcome(outcome);
         if (outcome.isAccepted()) {
-            metrics.recordAcceptLatency(latencyMillis);
+            metrics.recordAcceptLatency(nowMillis - attempt.permit.startMillis());
         }
         // A request that follows a timeout is a retry and gets a new attempt.
-        if (attempt.finish(outcome) || nowMillis >= attempt.deadlineMillis) {
+        if (attempt.notifyListeners() || nowMillis >= attempt.deadlineMillis) {
             attempts.remove(attempt);
         } else {
             attempts.removeLater(attempt, nowMillis);
@@ -232,6 +297,42 @@ public final class PaymentService {
 
     private Receiver.TimeCheck createTimeCheck() {
         return receiver.createTimeCheck(certificates.getBacklogAgeMillis());
+    }
+
+    /** Holds an attempt until the ledger has said whether its merchant is registered, or until its deadline. */
+    private final class MerchantCheck {
+        private final PaymentAttempt attempt;
+        private Cancellable lookup = Cancellable.NONE;
+        private Cancellable timer = Cancellable.NONE;
+
+        MerchantCheck(PaymentAttempt attempt) {
+            this.attempt = attempt;
+        }
+
+        void start(long nowMillis) {
+            lookup = merchants.fetchRegistration(
+                    attempt.getPayment().spend().payee().key(), this::handleRegistration);
+            timer = environment.schedule(
+                    Duration.ofMillis(attempt.deadlineMillis - nowMillis),
+                    () -> handleRegistration(MerchantRegistry.Registration.UNKNOWN));
+        }
+
+        private void handleRegistration(MerchantRegistry.Registration registration) {
+            lookup.cancel();
+            timer.cancel();
+            switch (registration) {
+                case REGISTERED -> {
+                    attempt.transitionToQueued();
+                    queueAttempt(attempt);
+                }
+                case UNREGISTERED -> refuse(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+                case UNKNOWN -> refuse(RefusalCode.UNAVAILABLE);
+            }
+        }
+
+        private void refuse(RefusalCode refusal) {
+            finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), false, environment.getMonotonicMillis());
+        }
     }
 
     /** Tracks the attempts of one batch to their end, with one timer for all deadlines. */
@@ -260,8 +361,9 @@ public final class PaymentService {
             long nextDeadlineMillis = Long.MAX_VALUE;
             for (PaymentAttempt attempt : batch) {
                 if (attempt.getOutcome() == null && attempt.deadlineMillis <= nowMillis) {
-                    admission.recordTimeout(attempt, nowMillis);
-                    deliverOutcome(attempt, attempt.getTimeoutOutcome(), nowMillis);
+                    admission.recordTimeout(attempt.permit, nowMillis);
+                    attempt.transitionToExpired();
+                    deliverOutcome(attempt, nowMillis);
                 } else if (attempt.getOutcome() == null) {
                     nextDeadlineMillis = Math.min(nextDeadlineMillis, attempt.deadlineMillis);
                 }

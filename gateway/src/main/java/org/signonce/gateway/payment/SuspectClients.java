@@ -5,6 +5,7 @@ import java.util.SequencedMap;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
 
 /**
  * The clients of whose recent payments more than a fifth were forged. One invalid signature makes the verification of
@@ -21,25 +22,27 @@ final class SuspectClients {
 
     private final SequencedMap<Object, Integer> scoresByClient = new LinkedHashMap<>();
 
-    boolean contains(PaymentAttempt attempt) {
-        return !scoresByClient.isEmpty() && scoresByClient.getOrDefault(getClient(attempt), 0) >= MIN_SUSPECT_SCORE;
+    boolean contains(PaymentRequest request, long connectionId) {
+        return !scoresByClient.isEmpty()
+                && scoresByClient.getOrDefault(getClient(request, connectionId), 0) >= MIN_SUSPECT_SCORE;
     }
 
-    void recordOutcome(PaymentAttempt attempt, PaymentOutcome outcome) {
+    void recordOutcome(PaymentRequest request, long connectionId, PaymentOutcome outcome) {
         RefusalCode refusal = outcome.refusal();
         if (refusal == RefusalCode.INVALID_SIGNATURE || refusal == RefusalCode.INVALID_LOCK_PROOF) {
-            Object client = getClient(attempt);
+            Object client = getClient(request, connectionId);
             scoresByClient.putLast(client, Math.min(MAX_SCORE, scoresByClient.getOrDefault(client, 0) + FORGERY_SCORE));
             if (scoresByClient.size() > MAX_CLIENTS) {
                 scoresByClient.pollFirstEntry();
             }
         } else if (outcome.isAccepted() && !scoresByClient.isEmpty()) {
-            scoresByClient.computeIfPresent(getClient(attempt), (_, score) -> score == 1 ? null : score - 1);
+            scoresByClient.computeIfPresent(
+                    getClient(request, connectionId), (_, score) -> score == 1 ? null : score - 1);
         }
     }
 
-    private static Object getClient(PaymentAttempt attempt) {
-        GatewayCredential credential = attempt.request.credential();
-        return credential == null ? attempt.connectionId : credential;
+    private static Object getClient(PaymentRequest request, long connectionId) {
+        GatewayCredential credential = request.credential();
+        return credential == null ? connectionId : credential;
     }
 }

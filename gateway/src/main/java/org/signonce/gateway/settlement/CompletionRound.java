@@ -6,35 +6,50 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionPurpose;
+import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.guarantor.ReversalProof;
+import org.signonce.protocol.api.ledger.ReversalStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
+import org.signonce.runtime.rpc.CallResult;
 
-/** One attempt to collect and store the certificates of reversed spends of one committee, as one batch. */
+/** One attempt to mark reversed spends of one committee at its guarantors, and to store their certificates. */
 final class CompletionRound {
     private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
 
     private final Context context;
     private final CompletionWindow.Slot slot;
     private final Consumer<Map<Hash, RetryReason>> callback;
-    private final List<CertificateRequest> requests = new ArrayList<>();
+    private final List<RoundRequest> requests = new ArrayList<>();
     private final Map<Hash, RetryReason> retryReasons = new HashMap<>();
-    private int unprovenCount;
+
+    /** The spends whose supplied lock proofs are invalid, without those proofs. */
+    private final List<ReversedSpend> unprovenSpends = new ArrayList<>();
+
+    private int lockFetchCount;
     private int answeredCount;
     private long startMillis;
     private int unfinishedCount;
 
     /** What all rounds of one gateway share. */
-    record Context(Environment environment, Receiver receiver, LockFetcher locks, CertificateStore certificates) {
+    record Context(
+            Environment environment,
+            Receiver receiver,
+            LedgerClient ledger,
+            LockFetcher locks,
+            CertificateStore certificates,
+            FinalityTracker finality) {
         Counter getAbandonedCounter(RefusalCode reason) {
             return environment
                     .getMetrics()
@@ -65,19 +80,35 @@ final class CompletionRound {
     }
 
     void start(List<ReversedSpend> spends) {
-        unprovenCount = spends.size();
-        for (ReversedSpend spend : spends) {
-            context.locks.fetchMissingLocks(spend, locks -> {
-                if (locks == null) {
-                    retryReasons.put(spend.signedSpend().id(), RetryReason.UNANSWERED);
-                } else {
-                    requests.add(new CompletionRequest(new Payment(spend.signedSpend(), locks)));
-                }
-                if (--unprovenCount == 0) {
-                    collectVotes();
-                }
-            });
-        }
+        context.ledger.proveReversals(
+                spends.stream().map(spend -> spend.signedSpend().spend()).toList(), result -> {
+                    if (result instanceof CallResult.Success<List<ReversalStatus>>(List<ReversalStatus> statuses)) {
+                        lockFetchCount = spends.size();
+                        for (int index = 0; index < spends.size(); index++) {
+                            fetchLocks(spends.get(index), statuses.get(index));
+                        }
+                    } else {
+                        spends.forEach(
+                                spend -> retryReasons.put(spend.signedSpend().id(), RetryReason.UNANSWERED));
+                        finishRequests(0);
+                    }
+                });
+    }
+
+    private void fetchLocks(ReversedSpend spend, ReversalStatus reversal) {
+        context.locks.fetchMissingLocks(spend, locks -> {
+            if (locks == null || reversal.status().reversal() == null) {
+                retryReasons.put(spend.signedSpend().id(), RetryReason.UNANSWERED);
+            } else {
+                requests.add(new RoundRequest(
+                        new Payment(spend.signedSpend(), locks),
+                        reversal,
+                        !spend.locks().isEmpty()));
+            }
+            if (--lockFetchCount == 0) {
+                collectVotes();
+            }
+        });
     }
 
     private void collectVotes() {
@@ -85,29 +116,38 @@ final class CompletionRound {
         unfinishedCount = requests.size();
         if (requests.isEmpty()) {
             finishRequests(0);
-        } else {
-            context.receiver.collectCertificates(
-                    requests, CollectionPurpose.COMPLETION, VOTE_TIMEOUT, this::storeCertified);
+        }
+        // A ledger partition of an earlier release signs no proofs, so its spends get plain votes.
+        for (boolean hasProof : List.of(true, false)) {
+            List<RoundRequest> batch = requests.stream()
+                    .filter(request -> (request.reversal.proof() != null) == hasProof)
+                    .toList();
+            List<ReversalProof> proofs = batch.stream()
+                    .flatMap(request -> Stream.ofNullable(request.reversal.proof()))
+                    .distinct()
+                    .toList();
+            if (!batch.isEmpty()) {
+                context.receiver.collectCertificates(
+                        batch, new CollectionPurpose.Completion(proofs), VOTE_TIMEOUT, this::storeCertified);
+            }
         }
     }
 
-    private void storeCertified(List<CertificateRequest> decided) {
-        List<CertificateRequest> certified = new ArrayList<>();
-        for (CertificateRequest request : decided) {
-            RefusalCode refusal = request.getRefusal();
-            if (refusal == null) {
-                certified.add(request);
-            } else if (refusal.isRetryable()) {
-                retryReasons.put(
-                        request.getPayment().id(),
-                        isContested(request) ? RetryReason.CONTESTED : RetryReason.UNANSWERED);
-            } else {
-                context.getAbandonedCounter(refusal).increment();
+    private void storeCertified(List<CollectionResult<RoundRequest>> decided) {
+        List<CollectionResult.Certified<RoundRequest>> certified = new ArrayList<>();
+        for (CollectionResult<RoundRequest> result : decided) {
+            switch (result) {
+                case CollectionResult.Certified<RoundRequest> quorum -> {
+                    if (quorum.request().needsCertificate()) {
+                        certified.add(quorum);
+                    }
+                }
+                case CollectionResult.Refused<RoundRequest> refused -> handleRefusal(refused);
             }
         }
         context.certificates.storeCertificates(certified, (stored, isDurable) -> {
             if (!isDurable) {
-                stored.forEach(request -> retryReasons.put(request.getPayment().id(), RetryReason.UNANSWERED));
+                stored.forEach(request -> retryReasons.put(request.payment.id(), RetryReason.UNANSWERED));
             }
             finishRequests(stored.size());
         });
@@ -116,38 +156,75 @@ final class CompletionRound {
         }
     }
 
-    private boolean isContested(CertificateRequest request) {
-        Committee committee = findCommittee(request);
-        return committee != null
-                && request.getFinalRefusalCount() >= Math.max(1, committee.size() - committee.threshold());
+    private void handleRefusal(CollectionResult.Refused<RoundRequest> refused) {
+        RoundRequest request = refused.request();
+        if (refused.code().isRetryable()) {
+            if (request.needsCertificate() || !request.isMarked) {
+                retryReasons.put(
+                        request.payment.id(), isContested(refused) ? RetryReason.CONTESTED : RetryReason.UNANSWERED);
+            }
+        } else if (request.hasSuppliedLocks
+                && refused.finalRefusalCount() == 0
+                && refused.code() != RefusalCode.INVALID_SIGNATURE) {
+            unprovenSpends.add(new ReversedSpend(request.payment.signedSpend(), List.of()));
+        } else if (request.needsCertificate()) {
+            context.getAbandonedCounter(refused.code()).increment();
+        }
     }
 
-    private @Nullable Committee findCommittee(CertificateRequest request) {
-        return context.receiver
+    private boolean isContested(CollectionResult.Refused<RoundRequest> refused) {
+        Committee committee = context.receiver
                 .getRegistry()
-                .findCommittee(request.getPayment().spend().committeeId());
+                .findCommittee(refused.request().payment.spend().committeeId());
+        return committee != null
+                && refused.finalRefusalCount() >= Math.max(1, committee.size() - committee.threshold());
     }
 
     private void finishRequests(int count) {
         unfinishedCount -= count;
-        if (unfinishedCount == 0) {
+        if (unfinishedCount > 0) {
+            return;
+        }
+        if (unprovenSpends.isEmpty()) {
             slot.release();
             callback.accept(retryReasons);
+        } else {
+            new CompletionRound(context, slot, reasons -> {
+                        retryReasons.putAll(reasons);
+                        callback.accept(retryReasons);
+                    })
+                    .start(unprovenSpends);
         }
     }
 
-    private final class CompletionRequest extends CertificateRequest {
-        CompletionRequest(Payment payment) {
-            super(payment, 0);
+    /** One spend of the round. */
+    private final class RoundRequest implements CertificateRequest {
+        final Payment payment;
+        final ReversalStatus reversal;
+        final boolean hasSuppliedLocks;
+        boolean isMarked;
+
+        RoundRequest(Payment payment, ReversalStatus reversal, boolean hasSuppliedLocks) {
+            this.payment = payment;
+            this.reversal = reversal;
+            this.hasSuppliedLocks = hasSuppliedLocks;
+        }
+
+        /** A spend that was settled before its reversal needs only the marks. */
+        boolean needsCertificate() {
+            return reversal.status().certificate() == null;
+        }
+
+        @Override
+        public Payment getPayment() {
+            return payment;
         }
 
         /** A quorum of answers shows the guarantors' latency even if they are refusals. */
         @Override
-        protected void onFinalAnswer(int answerCount) {
-            Committee committee = findCommittee(this);
-            if (committee == null || answerCount != committee.threshold()) {
-                return;
-            }
+        public void onQuorumAnswered() {
+            isMarked = true;
+            context.finality.recordMarks(payment.id());
             if (answeredCount++ == 0) {
                 slot.recordLatency(context.environment.getMonotonicMillis() - startMillis);
             }

@@ -3,14 +3,18 @@ package org.signonce.gateway.settlement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.gateway.group.MerchantRegistry;
+import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.payment.Authorizer;
-import org.signonce.gateway.payment.RecentReversals;
-import org.signonce.gateway.payment.ReversalKeyCache;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
@@ -40,8 +44,9 @@ public final class ReversalService {
     private final SigningKey reversalKey;
     private final LedgerClient ledger;
     private final SpendCompleter completer;
-    private final RecentReversals reversals;
-    private final ReversalKeyCache reversalKeys;
+    private final FinalityTracker finality;
+    private final RecentSpends recentSpends;
+    private final MerchantRegistry merchants;
     private final RequestLimiter<PublicKey> reversalLimiter;
     private final RequestLimiter<Long> completionLimiter;
 
@@ -53,8 +58,9 @@ public final class ReversalService {
             SigningKey reversalKey,
             LedgerClient ledger,
             SpendCompleter completer,
-            RecentReversals reversals,
-            ReversalKeyCache reversalKeys,
+            FinalityTracker finality,
+            RecentSpends recentSpends,
+            MerchantRegistry merchants,
             BooleanSupplier isCongested) {
         this.environment = environment;
         this.networkId = networkId;
@@ -62,8 +68,9 @@ public final class ReversalService {
         this.reversalKey = reversalKey;
         this.ledger = ledger;
         this.completer = completer;
-        this.reversals = reversals;
-        this.reversalKeys = reversalKeys;
+        this.finality = finality;
+        this.recentSpends = recentSpends;
+        this.merchants = merchants;
         this.reversalLimiter = new RequestLimiter<>(isCongested);
         this.completionLimiter = new RequestLimiter<>(isCongested);
     }
@@ -72,7 +79,8 @@ public final class ReversalService {
      * A reversal is answered once it has the ledger's receipt and its completion is durably queued. The caller has
      * compared each spend's payment ID with that of the tap.
      *
-     * @param awaitsFinality whether success must also mean that no gateway accepts a later submission of the spend
+     * @param awaitsFinality whether success must also mean that no gateway accepts a later submission of the spend. If
+     *     too few guarantors answer in time, the outcome is {@code REVERSAL_NOT_FINAL}, and the money returns all the same.
      */
     public void reversePayments(
             List<ReversalRequest> requests, boolean awaitsFinality, Consumer<List<SettlementOutcome>> callback) {
@@ -81,8 +89,21 @@ public final class ReversalService {
                     request.credential(), request.signedSpend().spend());
             return refusal == null && !completer.isWritable() ? RefusalCode.UNAVAILABLE : refusal;
         };
+        Function<ReversalRequest, PublicKey> clients =
+                request -> request.credential().merchant();
+        if (!awaitsFinality) {
+            reversalLimiter.serveRequests(requests, clients, check, this::submitReversals, callback);
+            return;
+        }
+        // Guarantors mark only a valid spend. The wait for them is outside the limit, which other reversals need.
+        RequestLimiter.Work<ReversalRequest> work =
+                requireOwnerSignatures(ReversalRequest::signedSpend, (valid, onReversed) -> {
+                    valid.forEach(
+                            request -> finality.trackSpend(request.signedSpend().id()));
+                    submitReversals(valid, onReversed);
+                });
         reversalLimiter.serveRequests(
-                requests, request -> request.credential().merchant(), check, this::submitReversals, callback);
+                requests, clients, check, work, outcomes -> awaitFinality(requests, outcomes, callback));
     }
 
     /**
@@ -97,6 +118,30 @@ public final class ReversalService {
                 _ -> completer.hasSpareCapacity() ? null : RefusalCode.UNAVAILABLE,
                 requireOwnerSignatures(CompletionRequest::signedSpend, this::queueVoidedSpends),
                 callback);
+    }
+
+    private void awaitFinality(
+            List<ReversalRequest> requests,
+            List<SettlementOutcome> outcomes,
+            Consumer<List<SettlementOutcome>> callback) {
+        List<SettlementOutcome> finalOutcomes = new ArrayList<>(outcomes);
+        Set<Integer> waitingIndexes = IntStream.range(0, outcomes.size())
+                .filter(index -> outcomes.get(index).isReversed())
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (waitingIndexes.isEmpty()) {
+            callback.accept(outcomes);
+        }
+        for (int index : List.copyOf(waitingIndexes)) {
+            finality.awaitFinality(requests.get(index).signedSpend().id(), isFinal -> {
+                if (!isFinal) {
+                    finalOutcomes.set(index, SettlementOutcome.ofRefusal(RefusalCode.REVERSAL_NOT_FINAL));
+                }
+                if (waitingIndexes.remove(index) && waitingIndexes.isEmpty()) {
+                    callback.accept(finalOutcomes);
+                }
+            });
+        }
     }
 
     private <Q> RequestLimiter.Work<Q> requireOwnerSignatures(
@@ -139,7 +184,8 @@ public final class ReversalService {
 
     private void submitReversals(List<ReversalRequest> requests, Consumer<List<SettlementOutcome>> callback) {
         // The ledger may apply a reversal whose receipt is lost, so it counts from its submission.
-        requests.forEach(request -> reversals.add(request.signedSpend().spend()));
+        recentSpends.addReversals(
+                requests.stream().map(request -> request.signedSpend().spend()).toList());
         environment.offload(
                 () -> requests.stream().map(this::signReversal).toList(),
                 operations ->
@@ -164,10 +210,10 @@ public final class ReversalService {
         List<ReversedSpend> reversed = new ArrayList<>();
         for (int index = 0; index < requests.size(); index++) {
             ReversalRequest request = requests.get(index);
-            if (outcomes.get(index).state() == SettlementOutcome.State.VOIDED) {
+            if (outcomes.get(index).isReversed()) {
                 reversed.add(new ReversedSpend(request.signedSpend(), request.locks()));
             } else if (outcomes.get(index).refusal() == RefusalCode.REVERSAL_KEY_UNREGISTERED) {
-                reversalKeys.recordMissingKey(request.credential().merchant());
+                merchants.refreshRegistration(request.credential().merchant());
             }
         }
         queueCompletions(reversed, outcomes, callback);

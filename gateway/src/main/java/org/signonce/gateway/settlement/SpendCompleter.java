@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -22,11 +24,13 @@ import org.signonce.gateway.settlement.CompletionRound.RetryReason;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.Signature;
 import org.signonce.runtime.Environment;
 
 /**
- * Collects and submits the certificates of reversed spends, so that the ledger returns their amounts to the owners long
- * before the fallback time. The work is in a replicated outbox, whose entries are merged into rounds.
+ * Has the guarantors mark reversed spends, and submits the certificates of voided ones, so that the ledger returns their
+ * amounts to the owners long before the fallback time. The work is in a replicated outbox, whose entries are merged into
+ * rounds.
  */
 public final class SpendCompleter implements Outbox.Processor {
     /** Entries that arrive within this time share a round, whose fixed cost exceeds that of dozens of spends. */
@@ -37,12 +41,24 @@ public final class SpendCompleter implements Outbox.Processor {
     private static final int SPENDS_PER_ROUND = 256;
     private static final int MAX_ABANDONED_PER_INTERVAL = 1_024;
 
+    private static final int MAX_REMEMBERED_SPENDS = 1 << 15;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final CompletionRound.Context roundContext;
     private final Outbox outbox;
     private final AdmissionControl admission;
     private final Map<Integer, CommitteeWorker> workersByCommittee = new HashMap<>();
+
+    /** The newest spends in this process's entries, and whether they are durable. A repeated request adds no entry. */
+    private final SequencedMap<QueuedSpend, Boolean> durabilityBySpend = new LinkedHashMap<>();
+
+    /** Includes the signature, so that an invalid copy cannot displace a valid one. */
+    private record QueuedSpend(Hash spendId, Signature signature) {
+        QueuedSpend(ReversedSpend spend) {
+            this(spend.signedSpend().id(), spend.signedSpend().signature());
+        }
+    }
 
     private record LoadedTask(Task task, List<ReversedSpend> spends) {}
 
@@ -54,10 +70,12 @@ public final class SpendCompleter implements Outbox.Processor {
             LedgerClient ledger,
             CertificateStore certificates,
             Outbox outbox,
-            AdmissionControl admission) {
+            AdmissionControl admission,
+            FinalityTracker finality) {
         this.environment = environment;
         this.networkId = networkId;
-        this.roundContext = new CompletionRound.Context(environment, receiver, new LockFetcher(ledger), certificates);
+        this.roundContext = new CompletionRound.Context(
+                environment, receiver, ledger, new LockFetcher(ledger), certificates, finality);
         this.outbox = outbox;
         this.admission = admission;
     }
@@ -87,12 +105,23 @@ public final class SpendCompleter implements Outbox.Processor {
     /** Queues spends whose reversal has a receipt. {@code callback} learns whether all are durable on two gateways. */
     void addSpends(List<ReversedSpend> spends, Consumer<Boolean> callback) {
         Map<Integer, List<ReversedSpend>> spendsByCommittee = new TreeMap<>();
+        List<QueuedSpend> added = new ArrayList<>();
         for (ReversedSpend spend : spends) {
-            spendsByCommittee
-                    .computeIfAbsent(spend.signedSpend().spend().committeeId(), _ -> new ArrayList<>())
-                    .add(spend);
+            QueuedSpend queued = new QueuedSpend(spend);
+            if (!Boolean.TRUE.equals(durabilityBySpend.putIfAbsent(queued, false))) {
+                added.add(queued);
+                spendsByCommittee
+                        .computeIfAbsent(spend.signedSpend().spend().committeeId(), _ -> new ArrayList<>())
+                        .add(spend);
+            }
         }
-        appendGroups(spendsByCommittee.values(), callback);
+        while (durabilityBySpend.size() > MAX_REMEMBERED_SPENDS) {
+            durabilityBySpend.pollFirstEntry();
+        }
+        appendGroups(spendsByCommittee.values(), isDurable -> {
+            added.forEach(queued -> durabilityBySpend.replace(queued, false, isDurable));
+            callback.accept(isDurable);
+        });
     }
 
     /** Appends groups of spends of one committee each. {@code callback} learns whether all of them became durable. */
@@ -175,6 +204,8 @@ public final class SpendCompleter implements Outbox.Processor {
                 RetryReason reason = retryReasons.get(spend.signedSpend().id());
                 if (reason != null) {
                     remainders.computeIfAbsent(reason, _ -> new ArrayList<>()).add(spend);
+                } else {
+                    durabilityBySpend.remove(new QueuedSpend(spend));
                 }
             }
             for (var remainder : remainders.entrySet()) {
@@ -202,7 +233,10 @@ public final class SpendCompleter implements Outbox.Processor {
             scheduleRounds();
         }
 
-        /** Races during an operator's outage must not fill the outbox, which would block every honest reversal. */
+        /**
+         * Races during an operator's outage must not fill the outbox, which would block every honest reversal. The owner's
+         * wallet can ask for the completion again.
+         */
         private void abandonExpiredTasks() {
             for (int count = 0; count < MAX_ABANDONED_PER_INTERVAL; count++) {
                 Task task = queue.pollExpiredTask(environment.getMonotonicMillis(), outbox.isHalfFull());
@@ -214,6 +248,7 @@ public final class SpendCompleter implements Outbox.Processor {
                     roundContext
                             .getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE)
                             .add(spends.size());
+                    spends.forEach(spend -> durabilityBySpend.remove(new QueuedSpend(spend)));
                     outbox.release(entry);
                 });
             }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.GatewayFixture.Payer;
-import org.signonce.gateway.ScriptedGuarantor.Behaviour;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payee;
@@ -28,14 +28,14 @@ import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** How a gateway treats slow, dishonest, convicted and new operators. Times are virtual. */
-class OperatorBehaviourTest {
+class OperatorBehaviorTest {
     @ParameterizedTest
     @EnumSource(names = "HONEST", mode = EnumSource.Mode.EXCLUDE)
-    void twoFaultyOperatorsDelayAtMostTheFirstPayments(Behaviour behaviour) {
+    void twoFaultyOperatorsDelayAtMostTheFirstPayments(Behavior behavior) {
         for (boolean askAll : new boolean[] {true, false}) {
             GatewayFixture fixture = new GatewayFixture(2, Map.of("ask_all_guarantors", askAll));
             Payer payer = fixture.createPayer();
-            fixture.setBehaviour(behaviour, 0, 1);
+            fixture.setBehavior(behavior, 0, 1);
 
             long[] latenciesMillis = measureLatencies(fixture, payer, 100);
 
@@ -60,10 +60,10 @@ class OperatorBehaviourTest {
     void operatorThatRecoversIsAskedFirstAgain() {
         GatewayFixture fixture = new GatewayFixture(3, Map.of("ask_all_guarantors", false));
         Payer payer = fixture.createPayer();
-        fixture.setBehaviour(Behaviour.SILENT, 0);
+        fixture.setBehavior(Behavior.SILENT, 0);
         fixture.guarantors.subList(1, 5).forEach(guarantor -> guarantor.delay = Duration.ofMillis(30));
         measureLatencies(fixture, payer, 100);
-        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.setBehavior(Behavior.HONEST, 0);
         measureLatencies(fixture, payer, 400);
         fixture.guarantors.getFirst().requestedCount = 0;
 
@@ -177,7 +177,7 @@ class OperatorBehaviourTest {
                         root.tree(),
                         evidence.firstVote().root().signature())
                 .getVote(0);
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 3, 4);
+        fixture.setBehavior(Behavior.UNAVAILABLE, 3, 4);
 
         fixture.watchtowers
                 .getFirst()
@@ -189,7 +189,7 @@ class OperatorBehaviourTest {
         fixture.watchtowers.getLast().evidence.add(evidence);
         fixture.runBatches(1);
         assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.QUORUM_UNAVAILABLE);
-        fixture.setBehaviour(Behaviour.HONEST, 3);
+        fixture.setBehavior(Behavior.HONEST, 3);
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
@@ -198,12 +198,12 @@ class OperatorBehaviourTest {
         GatewayFixture fixture = new GatewayFixture(7, Map.of("extra_vote_amount", 10_000, "extra_votes", 1));
         Payer payer = fixture.createPayer();
         Payee payee = new Payee.Account(fixture.merchant.getPublicKey());
-        fixture.setBehaviour(Behaviour.UNAVAILABLE, 0, 1);
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1);
 
         assertThat(fixture.submitPayment(payer.signRange(payee, 0, 9_999))).isEqualTo(PaymentOutcome.ACCEPTED);
         PaymentRequest large = fixture.createRequest(payer.signRange(payee, 10_000, 10_000));
         assertThat(fixture.submitPayment(0, large).refusal()).isEqualTo(RefusalCode.QUORUM_UNAVAILABLE);
-        fixture.setBehaviour(Behaviour.HONEST, 0);
+        fixture.setBehavior(Behavior.HONEST, 0);
         assertThat(fixture.submitPayment(0, large.withCertificate())
                         .certificate()
                         .votes())
@@ -219,6 +219,8 @@ class OperatorBehaviourTest {
         Committee committee =
                 new Committee(1, List.of(fixture.keys.committee.operators().getFirst(), joinerKey), 2);
         fixture.submitOperation(new Operation.RegisterOperator(record), fixture.keys.issuerKey);
+        fixture.submitOperation(new Operation.SetMinBond(0), fixture.keys.issuerKey);
+        fixture.runBatches(1);
         fixture.submitOperation(new Operation.RegisterCommittee(committee), fixture.keys.issuerKey);
         fixture.runBatches(1);
         Payer payer = fixture.createPayer(1, GatewayFixture.LOCK_LIFETIME_MILLIS);

@@ -1,0 +1,101 @@
+package org.signonce.gateway.group;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.api.ledger.ReversalKeyPage;
+import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+
+/** Follows the ledger's list of the accounts that have registered one reversal key. */
+final class MerchantListPoller {
+    private static final long MIN_POLL_INTERVAL_MILLIS = 250;
+    private static final long MAX_POLL_INTERVAL_MILLIS = 2_000;
+
+    private final Environment environment;
+    private final LedgerClient ledger;
+    private final PublicKey reversalKey;
+    private final int maxAccountCount;
+    private final int partitionCount;
+    private final Duration pollInterval;
+    private final Listener listener;
+    private Set<PublicKey> accounts = Set.of();
+    private long checksum;
+    private long reportedHeight = -1;
+    private int partition;
+
+    /** Receives the list when it has changed, and once for each batch. */
+    @FunctionalInterface
+    interface Listener {
+        /** {@code isComplete} is false if the list was cut at its limit. */
+        void onList(Set<PublicKey> accounts, boolean isComplete);
+    }
+
+    MerchantListPoller(
+            Environment environment,
+            NetworkDirectory directory,
+            LedgerClient ledger,
+            PublicKey reversalKey,
+            int maxAccountCount,
+            Listener listener) {
+        this.environment = environment;
+        this.ledger = ledger;
+        this.reversalKey = reversalKey;
+        this.maxAccountCount = maxAccountCount;
+        this.partitionCount = directory.ledgerPartitions().size();
+        this.pollInterval = Duration.ofMillis(Math.clamp(
+                directory.parameters().batchIntervalMillis() / 4, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS));
+        this.listener = listener;
+        this.partition = environment.getRandom().nextInt(partitionCount);
+    }
+
+    void startPolling() {
+        requestPage(null, 0, page -> {
+            if (page.checksum() == checksum) {
+                finishPoll(page, page.sealedHeight() != reportedHeight);
+            } else {
+                readAccounts(page, null, new LinkedHashSet<>());
+            }
+        });
+    }
+
+    /** If the list changes meanwhile, the checksum of {@code firstPage} makes the next poll read it again. */
+    private void readAccounts(
+            ReversalKeyPage firstPage, @Nullable PublicKey previousAccount, Set<PublicKey> collected) {
+        requestPage(previousAccount, ReversalKeyQuery.MAX_LIMIT, page -> {
+            collected.addAll(page.accounts());
+            if (page.accounts().size() == ReversalKeyQuery.MAX_LIMIT && collected.size() < maxAccountCount) {
+                readAccounts(firstPage, page.accounts().getLast(), collected);
+            } else {
+                accounts = collected;
+                checksum = firstPage.checksum();
+                finishPoll(firstPage, true);
+            }
+        });
+    }
+
+    private void finishPoll(ReversalKeyPage page, boolean isReportDue) {
+        if (isReportDue) {
+            reportedHeight = page.sealedHeight();
+            listener.onList(accounts, accounts.size() < maxAccountCount);
+        }
+        environment.schedule(pollInterval, this::startPolling);
+    }
+
+    private void requestPage(@Nullable PublicKey previousAccount, int limit, Consumer<ReversalKeyPage> onPage) {
+        ledger.getReversalKeyAccounts(partition, new ReversalKeyQuery(reversalKey, previousAccount, limit), result -> {
+            if (result instanceof CallResult.Success<ReversalKeyPage>(ReversalKeyPage page)) {
+                onPage.accept(page);
+            } else {
+                partition = (partition + 1) % partitionCount;
+                environment.schedule(pollInterval, this::startPolling);
+            }
+        });
+    }
+}

@@ -1,0 +1,203 @@
+package org.signonce.gateway.group;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.gateway.group.GroupState.MerchantRecord;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * The merchants that are known to have registered this acquirer's reversal key. A gateway takes payments only for them,
+ * because it could not reverse a failed tap of any other. It learns them from the ledger's list and from its peers, so the
+ * ledger is on the payment path only for a merchant that is not known to be registered. See journal/group-state.md.
+ *
+ * <p>A replaced key can still reverse for two accept margins, which covers the time until the replacement is known here.
+ */
+public final class MerchantRegistry {
+    /** A ledger of an earlier release has no list, so each active merchant is also looked up this often. */
+    private static final long REFRESH_MILLIS = 600_000;
+
+    private static final long RETRY_MILLIS = 1_000;
+    private static final int MAX_LOOKUPS = 64;
+
+    /** Anyone can add accounts to the list, so it leaves capacity for the merchants that present a credential. */
+    private static final int MAX_LISTED_MERCHANTS = 100_000;
+
+    private final Environment environment;
+    private final LedgerClient ledger;
+    private final PublicKey reversalKey;
+    private final MerchantListPoller listPoller;
+    private final Map<PublicKey, Merchant> merchantsByKey = new LinkedHashMap<>();
+    private final ArrayDeque<Merchant> unsentLookups = new ArrayDeque<>();
+    private Runnable changeListener = () -> {};
+    private int lookupCount;
+
+    /** The result of a lookup. */
+    public enum Registration {
+        REGISTERED,
+        UNREGISTERED,
+        /** The ledger did not answer, and nothing is known of the merchant. */
+        UNKNOWN
+    }
+
+    private static final class Merchant {
+        final PublicKey key;
+        final Set<Consumer<Registration>> callbacks = new LinkedHashSet<>();
+
+        /** See {@link MerchantRecord#changeCount}. */
+        long changeCount;
+
+        boolean isLookupPending;
+        boolean hasLedgerAnswered;
+        long nextLookupMillis = Long.MIN_VALUE;
+
+        Merchant(PublicKey key) {
+            this.key = key;
+        }
+
+        boolean isRegistered() {
+            return changeCount % 2 == 1;
+        }
+
+        Registration getRegistration() {
+            if (isRegistered()) {
+                return Registration.REGISTERED;
+            }
+            return changeCount > 0 || hasLedgerAnswered ? Registration.UNREGISTERED : Registration.UNKNOWN;
+        }
+    }
+
+    /** {@code ledger} must make one attempt per call. */
+    public MerchantRegistry(
+            Environment environment, NetworkDirectory directory, LedgerClient ledger, PublicKey reversalKey) {
+        this.environment = environment;
+        this.ledger = ledger;
+        this.reversalKey = reversalKey;
+        this.listPoller = new MerchantListPoller(
+                environment, directory, ledger, reversalKey, MAX_LISTED_MERCHANTS, this::compareWithList);
+    }
+
+    public void start() {
+        listPoller.startPolling();
+    }
+
+    /** Returns whether {@code merchant} is known to be registered, and asks the ledger again if that is due. */
+    public boolean isRegistered(PublicKey merchant, long nowMillis) {
+        Merchant known = merchantsByKey.get(merchant);
+        if (known == null || !known.isRegistered()) {
+            return false;
+        }
+        if (nowMillis >= known.nextLookupMillis) {
+            queueLookup(known);
+        }
+        return true;
+    }
+
+    /** Asks the ledger about an authenticated merchant. Concurrent lookups share one query. */
+    public Cancellable fetchRegistration(PublicKey merchant, Consumer<Registration> callback) {
+        Merchant known = merchantsByKey.computeIfAbsent(merchant, Merchant::new);
+        known.callbacks.add(callback);
+        queueLookup(known);
+        return () -> known.callbacks.remove(callback);
+    }
+
+    /** Asks the ledger about an authenticated merchant for which it refused this acquirer's key. */
+    public void refreshRegistration(PublicKey merchant) {
+        queueLookup(merchantsByKey.computeIfAbsent(merchant, Merchant::new));
+    }
+
+    public int countRegisteredMerchants() {
+        return (int)
+                merchantsByKey.values().stream().filter(Merchant::isRegistered).count();
+    }
+
+    void setChangeListener(Runnable listener) {
+        changeListener = listener;
+    }
+
+    List<MerchantRecord> exportRecords() {
+        return merchantsByKey.values().stream()
+                .filter(merchant -> merchant.changeCount > 0)
+                .limit(GroupState.MAX_MERCHANTS)
+                .map(merchant -> new MerchantRecord(merchant.key, merchant.changeCount))
+                .toList();
+    }
+
+    void mergeRecords(List<MerchantRecord> records) {
+        for (MerchantRecord record : records) {
+            raiseChangeCount(merchantsByKey.computeIfAbsent(record.merchant(), Merchant::new), record.changeCount());
+        }
+    }
+
+    /** The list may be a batch older than a lookup, so only a lookup reverts what is known. */
+    private void compareWithList(Set<PublicKey> listed, boolean isComplete) {
+        for (PublicKey key : listed) {
+            if (merchantsByKey.size() < MAX_LISTED_MERCHANTS || merchantsByKey.containsKey(key)) {
+                raiseChangeCount(merchantsByKey.computeIfAbsent(key, Merchant::new), 1);
+            }
+        }
+        for (Merchant merchant : merchantsByKey.values()) {
+            if (merchant.isRegistered()
+                    ? isComplete && !listed.contains(merchant.key)
+                    : listed.contains(merchant.key)) {
+                queueLookup(merchant);
+            }
+        }
+    }
+
+    private void raiseChangeCount(Merchant merchant, long changeCount) {
+        if (changeCount > merchant.changeCount) {
+            merchant.changeCount = changeCount;
+            changeListener.run();
+        }
+    }
+
+    private void queueLookup(Merchant merchant) {
+        if (!merchant.isLookupPending) {
+            merchant.isLookupPending = true;
+            // Payments that wait go before lookups in the background.
+            if (merchant.callbacks.isEmpty()) {
+                unsentLookups.addLast(merchant);
+            } else {
+                unsentLookups.addFirst(merchant);
+            }
+            sendLookups();
+        }
+    }
+
+    private void sendLookups() {
+        while (lookupCount < MAX_LOOKUPS && !unsentLookups.isEmpty()) {
+            Merchant merchant = unsentLookups.removeFirst();
+            lookupCount++;
+            ledger.getAccount(merchant.key, result -> finishLookup(merchant, result));
+        }
+    }
+
+    private void finishLookup(Merchant merchant, CallResult<AccountStatus> result) {
+        lookupCount--;
+        merchant.isLookupPending = false;
+        long delayMillis = RETRY_MILLIS;
+        if (result instanceof CallResult.Success<AccountStatus>(AccountStatus account)) {
+            merchant.hasLedgerAnswered = true;
+            if (reversalKey.equals(account.reversalKey()) != merchant.isRegistered()) {
+                raiseChangeCount(merchant, merchant.changeCount + 1);
+            }
+            delayMillis = environment.getRandom().nextLong(REFRESH_MILLIS / 2, REFRESH_MILLIS);
+        }
+        merchant.nextLookupMillis = environment.getMonotonicMillis() + delayMillis;
+        List<Consumer<Registration>> callbacks = List.copyOf(merchant.callbacks);
+        merchant.callbacks.clear();
+        callbacks.forEach(callback -> callback.accept(merchant.getRegistration()));
+        sendLookups();
+    }
+}

@@ -1,0 +1,113 @@
+package org.signonce.gateway.group;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.runtime.Environment;
+
+/**
+ * What the gateways of a group have recently done with spends: the payment IDs that they charged, the reversals that they
+ * submitted and the claims that they saw. It holds 64-bit fingerprints in memory, which reach the peers within about
+ * 100 ms and which a restarted gateway gets back from them. See journal/duplicate-payment-ids.md.
+ */
+public final class RecentSpends {
+    /** Twice this many take 24 MB. */
+    private static final int MIN_PAYMENT_IDS = 1 << 19;
+
+    private static final int MIN_EVENTS = 1 << 16;
+
+    /** Exceeds the time in which an entry reaches the peers. */
+    private static final Duration CLAIM_ELECTION_DELAY = Duration.ofSeconds(1);
+
+    /** The event of a reversal. That of a claim is the index of the member that saw it. */
+    private static final int REVERSAL_EVENT = -1;
+
+    private final Environment environment;
+    private final GroupMembership membership;
+    private final long seed;
+    private final FingerprintTable spendsByPaymentId = new FingerprintTable(MIN_PAYMENT_IDS);
+    private final FingerprintTable events = new FingerprintTable(MIN_EVENTS);
+    private final FingerprintReplicator replicator;
+
+    /** {@code seed} is secret and equal in the group, so that no client can choose colliding fingerprints. */
+    public RecentSpends(Environment environment, GroupMembership membership, long seed) {
+        this.environment = environment;
+        this.membership = membership;
+        this.seed = seed;
+        this.replicator = new FingerprintReplicator(environment, membership, List.of(spendsByPaymentId, events));
+    }
+
+    public void start() {
+        replicator.start();
+    }
+
+    /** Returns whether another spend to the same payee has been charged for the payment ID of {@code spend}. */
+    public boolean isPaymentIdTaken(Spend spend) {
+        long chargedSpend = spendsByPaymentId.get(computePaymentKey(spend));
+        return chargedSpend != FingerprintTable.ABSENT && chargedSpend != computeSpendValue(spend);
+    }
+
+    /** Assigns its payment ID to {@code spend}, and returns false if another spend has it. */
+    public boolean tryTakePaymentId(Spend spend) {
+        long value = computeSpendValue(spend);
+        return spendsByPaymentId.putIfAbsent(computePaymentKey(spend), value, true) == value;
+    }
+
+    public void addReversals(List<Spend> spends) {
+        spends.forEach(spend -> addEvent(spend.id(), REVERSAL_EVENT));
+        replicator.sendEntries();
+    }
+
+    public boolean isReversed(Spend spend) {
+        return hasEvent(spend.id(), REVERSAL_EVENT);
+    }
+
+    /**
+     * Runs {@code onElected} on one gateway of the group, however many get a receipt for the claim, and however often.
+     * Of those that announce it at about the same time, the member with the lowest index is elected.
+     */
+    public void announceClaim(Hash spendId, Runnable onElected) {
+        if (!isClaimAnnounced(spendId, membership.members().size())) {
+            addEvent(spendId, membership.ownIndex());
+            environment.schedule(CLAIM_ELECTION_DELAY, () -> {
+                if (!isClaimAnnounced(spendId, membership.ownIndex())) {
+                    onElected.run();
+                }
+            });
+        }
+    }
+
+    private boolean isClaimAnnounced(Hash spendId, int memberCount) {
+        return IntStream.range(0, memberCount).anyMatch(member -> hasEvent(spendId, member));
+    }
+
+    private void addEvent(Hash spendId, int event) {
+        events.putIfAbsent(mix(mix(seed, spendId.word0()), event), spendId.word1() | 1, true);
+    }
+
+    private boolean hasEvent(Hash spendId, int event) {
+        return events.get(mix(mix(seed, spendId.word0()), event)) == (spendId.word1() | 1);
+    }
+
+    private long computePaymentKey(Spend spend) {
+        Hash payee = spend.payee().key().point();
+        PaymentId paymentId = spend.paymentId();
+        long key = mix(mix(seed, payee.word0()), payee.word1());
+        return mix(mix(mix(key, paymentId.terminalId()), paymentId.nonceHigh()), paymentId.nonceLow());
+    }
+
+    private long computeSpendValue(Spend spend) {
+        return mix(mix(seed, spend.id().word0()), spend.id().word1()) | 1;
+    }
+
+    /** The finalizer of SplitMix64. */
+    private static long mix(long state, long word) {
+        long mixed = state ^ word;
+        mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
+        mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+        return mixed ^ (mixed >>> 31);
+    }
+}

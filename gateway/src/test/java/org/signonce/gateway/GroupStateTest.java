@@ -1,0 +1,144 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.runtime.simulated.SimulatedMachine;
+
+/** Convictions and committees outlast restarts and a lost disk while the ledger and the watchtowers are down. */
+class GroupStateTest {
+    private final GatewayFixture fixture = new GatewayFixture(81);
+    private final Payer payer = fixture.createPayer();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedGatewayNeverCountsTheConvictedVote(boolean isDiskLost) {
+        convictFirstOperator();
+
+        fixture.restartGateway(0, isDiskLost);
+
+        assertNoPaymentIsAccepted(0);
+        fixture.setBehavior(Behavior.HONEST, 3);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void convictionOutlastsTheReplacementOfEveryDisk() {
+        convictFirstOperator();
+
+        for (int index = 0; index < 3; index++) {
+            fixture.restartGateway(index, true);
+            fixture.awaitReady();
+        }
+
+        assertNoPaymentIsAccepted(2);
+    }
+
+    @Test
+    void convictionOutlastsAPowerLossOfTheWholeGroup() {
+        convictFirstOperator();
+
+        fixture.gatewayMachines.forEach(SimulatedMachine::losePower);
+        IntStream.range(0, 3).forEach(fixture::startGateway);
+        fixture.startLedger();
+        fixture.awaitReady();
+
+        assertNoPaymentIsAccepted(0);
+    }
+
+    @Test
+    void gatewayThatWasDownLearnsTheConvictionFromOnePeer() {
+        fixture.gatewayMachines.getFirst().kill();
+        convictFirstOperator();
+        fixture.gatewayMachines.get(1).kill();
+
+        fixture.startGateway(0);
+
+        assertNoPaymentIsAccepted(0);
+        assertThat(fixture.gateways[0].isReady()).isTrue();
+    }
+
+    /** Gateway 2 is cut off during the conviction, so only the lost disk and the stopped gateway have stored it. */
+    @Test
+    void newDiskAcceptsNothingWhileThePeerThatMayHoldAConvictionIsDown() {
+        fixture.simulation.getNetwork().isolate(List.of(fixture.getGateway(2)));
+        convictFirstOperator();
+        fixture.gatewayMachines.get(0).kill();
+        fixture.gatewayMachines.get(1).kill();
+        fixture.simulation.getNetwork().heal();
+
+        fixture.restartGateway(0, true);
+
+        assertNoPaymentIsAccepted(0);
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
+        assertThat(fixture.gateways[0].getStatus().get("not_ready_reason"))
+                .asString()
+                .contains("convictions");
+        fixture.startGateway(1);
+        fixture.awaitReady();
+        assertNoPaymentIsAccepted(0);
+    }
+
+    @Test
+    void laterCommitteeIsKnownOnANewDisk() {
+        Committee committee = new Committee(1, fixture.keys.committee.operators(), 4);
+        fixture.submitOperation(new Operation.RegisterCommittee(committee), fixture.keys.issuerKey);
+        fixture.runBatches(2);
+        Payer member = fixture.createPayer(1, GatewayFixture.LOCK_LIFETIME_MILLIS);
+        fixture.stopLedger();
+
+        fixture.restartGateway(0, true);
+        fixture.awaitReady();
+
+        assertThat(fixture.submitPayment(member.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void newGroupBecomesReadyWithoutItsThirdMember() {
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+
+        fixture.restartGateway(0, true);
+        fixture.runBatches(1);
+        fixture.restartGateway(1, true);
+        fixture.runBatches(2);
+
+        assertThat(List.of(fixture.gateways[0], fixture.gateways[1])).allMatch(GatewayNode::isReady);
+    }
+
+    /** Leaves the ledger and the watchtowers without a record, and only a quorum that includes the convicted operator. */
+    private void convictFirstOperator() {
+        Payment first = payer.signPayment();
+        fixture.stopLedger();
+        fixture.watchtowers
+                .getFirst()
+                .evidence
+                .addAll(Evidence.extract(
+                        fixture.keys.certify(first, 0), fixture.keys.certify(payer.signConflict(first), 0)));
+        fixture.runBatches(2);
+        fixture.watchtowers.getFirst().evidence.clear();
+        fixture.setBehavior(Behavior.UNAVAILABLE, 3, 4);
+        fixture.runBatches(1);
+    }
+
+    private void assertNoPaymentIsAccepted(int gatewayIndex) {
+        for (int count = 0; count < 150; count++) {
+            assertThat(fixture.submitPayment(gatewayIndex, fixture.createRequest(payer.signPayment()))
+                            .isAccepted())
+                    .isFalse();
+            fixture.simulation.runFor(Duration.ofMillis(count / 4));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.gateway.GatewayFixture.PRICE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.simulated.SimulatedMachine;
+
+/** A gateway takes only payments that it can reverse. */
+class MerchantRegistrationTest {
+    private final GatewayFixture fixture = new GatewayFixture(91);
+    private final Payer payer = fixture.createPayer();
+    private final SigningKey merchant = fixture.keys.createKey();
+    private final GatewayCredential terminal = fixture.tokens.issueTerminalCredential(merchant.getPublicKey(), 7);
+    private final PublicKey acquirerKey = fixture.secrets.reversalKey().getPublicKey();
+
+    @Test
+    void firstPaymentIsRefusedBeforeTheRegistrationAndAcceptedRightAfterItsBatch() {
+        assertThat(submitAt(0, signPayment()).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+        assertThat(fixture.countRequestedVotes()).isZero();
+
+        registerKey(acquirerKey);
+        for (int count = 0; count < 1_000 && fixture.getAccount(merchant).reversalKey() == null; count++) {
+            fixture.simulation.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(submitAt(0, signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unknownMerchantIsRefusedWhileTheLedgerIsDown(boolean isLedgerSilent) {
+        fixture.ledgerMachines.forEach(isLedgerSilent ? SimulatedMachine::pause : SimulatedMachine::kill);
+
+        assertThat(submitAt(0, signPayment()).isAccepted()).isFalse();
+        fixture.simulation.runFor(Duration.ofMillis(10));
+
+        assertThat(fixture.countRequestedVotes()).isZero();
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("payments_in_flight", 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void merchantThatNeverPaidIsServedWithoutTheLedgerAfterARestart(boolean isDiskLost) {
+        registerKey(acquirerKey);
+        fixture.runBatches(2);
+        fixture.stopLedger();
+
+        fixture.restartGateway(0, isDiskLost);
+        fixture.awaitReady();
+
+        assertThat(submitAt(0, signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void gatewayThatIsCutOffFromTheLedgerLearnsOfAReplacedKeyFromItsPeers() {
+        registerKey(acquirerKey);
+        fixture.runBatches(2);
+        fixture.ledgerMachines.forEach(
+                machine -> fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), machine.getEndpoint()));
+
+        registerKey(fixture.keys.createKey().getPublicKey());
+        fixture.runBatches(2);
+
+        assertThat(submitAt(0, signPayment()).isAccepted()).isFalse();
+        assertThat(submitAt(1, signPayment()).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+    }
+
+    /** Every tap fails, from before the replacement until the gateways refuse, and is reversed long afterwards. */
+    @Test
+    void failedTapsCostNothingWhileTheMerchantReplacesItsKey() {
+        registerKey(acquirerKey);
+        fixture.runBatches(2);
+        List<Payment> taps = new ArrayList<>();
+        for (int count = 0; count < 30; count++) {
+            if (count == 3) {
+                registerKey(fixture.keys.createKey().getPublicKey());
+            }
+            taps.add(signPayment());
+            assertThat(submitAt(count % 3, taps.getLast()).isAccepted() || count > 3)
+                    .isTrue();
+            fixture.simulation.runFor(Duration.ofMillis(100));
+        }
+        assertThat(submitAt(0, signPayment()).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+        fixture.simulation.runFor(Duration.ofMillis(3 * GatewayFixture.ACCEPT_MARGIN_MILLIS));
+
+        taps.forEach(tap -> assertThat(fixture.reversePayment(1, new ReversalRequest(terminal, tap))
+                        .isReversed())
+                .isTrue());
+        fixture.runBatches(4);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(taps.size() * PRICE);
+        assertThat(fixture.getBalance(merchant)).isZero();
+    }
+
+    private void registerKey(PublicKey key) {
+        fixture.submitOperation(new Operation.RegisterReversalKey(key), merchant);
+    }
+
+    private Payment signPayment() {
+        return payer.signPayment(new Payee.Account(merchant.getPublicKey()));
+    }
+
+    private PaymentOutcome submitAt(int gatewayIndex, Payment payment) {
+        return fixture.submitPayment(
+                gatewayIndex, PaymentRequest.ofTerminal(terminal, payment, PRICE, GatewayFixture.TIMEOUT_MILLIS));
+    }
+}

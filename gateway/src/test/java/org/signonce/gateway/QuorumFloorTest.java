@@ -1,0 +1,75 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.gateway.GatewayFixture.PRICE;
+
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.ledger.Operation;
+
+/** The floors on 2k - n and the merchant's demand for extra votes. The committee is 3-of-5. */
+class QuorumFloorTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void committeeBelowAFloorPaysOnlyItsOwner(boolean isNetworkFloor) {
+        GatewayFixture fixture = new GatewayFixture(111, isNetworkFloor ? Map.of() : Map.of("min_quorum_overlap", 3));
+        Payer payer = fixture.createPayer();
+        Payment payment = payer.signPayment();
+        if (isNetworkFloor) {
+            Committee wide = new Committee(1, fixture.keys.committee.operators(), 4);
+            fixture.submitOperation(new Operation.RegisterCommittee(wide), fixture.keys.issuerKey);
+            fixture.submitOperation(new Operation.SetMinQuorumOverlap(3), fixture.keys.issuerKey);
+            fixture.runBatches(2);
+            fixture.stopLedger();
+            fixture.restartGateway(0, true);
+            fixture.awaitReady();
+        }
+
+        assertThat(fixture.submitPayment(payment).refusal()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
+        assertThat(fixture.countRequestedVotes()).isZero();
+
+        Payment toOwner = payer.signPayment(new Payee.Account(payer.key.getPublicKey()));
+        assertThat(fixture.submitPayment(0, PaymentRequest.ofWallet(toOwner, 300)))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        if (isNetworkFloor) {
+            fixture.startLedger();
+            fixture.runBatches(2);
+        }
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.runBatches(3);
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(2 * PRICE);
+    }
+
+    @Test
+    void demandForMoreVotesThanThereAreUnconvictedMembersIsRefused() {
+        GatewayFixture fixture = new GatewayFixture(112);
+        Payer payer = fixture.createPayer();
+        Function<Integer, PaymentOutcome> submitWithExtraVotes = extraVotes -> fixture.submitPayment(
+                0, new PaymentRequest(fixture.terminal, payer.signPayment(), PRICE, 300, extraVotes, false));
+        assertThat(submitWithExtraVotes.apply(3).refusal()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
+        assertThat(submitWithExtraVotes.apply(2)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        Payment first = payer.signPayment();
+        fixture.watchtowers
+                .getFirst()
+                .evidence
+                .addAll(Evidence.extract(
+                        fixture.keys.certify(first, 0), fixture.keys.certify(payer.signConflict(first), 0)));
+        fixture.runBatches(1);
+
+        assertThat(submitWithExtraVotes.apply(2).refusal()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
+        assertThat(submitWithExtraVotes.apply(1)).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+}
