@@ -14,6 +14,7 @@ import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
@@ -21,7 +22,6 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.runtime.simulated.SimulatedMachine;
 
 class EquivocationTest {
     private SimulatedLedger ledger = new SimulatedLedger();
@@ -39,9 +39,7 @@ class EquivocationTest {
         Certificate first = certify(0, 1000, firstMerchant, 0, 1, 2);
         Certificate second = certify(990, 10, secondMerchant, 2, 3, 4);
         ledger.awaitConfirmed(ledger.submit(first).height() + 20);
-        ledger.machines.forEach(SimulatedMachine::losePower);
-        ledger.machines.forEach(ledger::start);
-        ledger.awaitReady();
+        ledger.restartAll();
         List<Evidence> feed = new ArrayList<>();
         ledger.client.pollEvidence(ledger.getPartition(lock), 0, result -> feed.addAll(result.getOrThrow()));
 
@@ -152,26 +150,44 @@ class EquivocationTest {
     }
 
     @Test
-    void bondIsReleasedOnlyToAnUnconvictedOperatorAfterTheLastLockOfItsCommitteesHasExpired() {
-        postBond(0, 70);
-        postBond(2, 70);
+    void bondReturnsToItsPayersAfterItsClaimsAndTheLastLockOfItsCommittees() {
+        SigningKey treasury = ledger.postBond(getOperator(0), 70);
+        SigningKey firstPayer = ledger.postBond(getOperator(2), 300);
+        SigningKey secondPayer = ledger.postBond(getOperator(2), 100);
         assertThat(releaseBond(0).outcome()).isEqualTo(Outcome.BOND_FROZEN);
         long retirementHeight = ledger.submit(new Operation.RetireCommittee(0), ledger.keys.issuerKey)
                 .height();
         ledger.awaitConfirmed(retirementHeight);
         assertThat(releaseBond(0).outcome()).isEqualTo(Outcome.BOND_FROZEN);
 
-        ledger.submit(List.of(certify(0, 1, firstMerchant, 0, 1, 2), certify(0, 1, secondMerchant, 2, 3, 4)));
+        ledger.submit(certify(0, 500, firstMerchant, 0, 1, 2));
+        ledger.awaitConfirmed(
+                ledger.submit(certify(0, 200, secondMerchant, 2, 3, 4)).height()
+                        + SimulatedLedger.CLAIM_WINDOW_BATCHES);
+        SigningKey latePayer = ledger.postBond(getOperator(2), 200);
+        ledger.restartAll();
         long lastFallbackHeight = retirementHeight + 1 + 2 * SimulatedLedger.LOCK_LIFETIME_BATCHES;
         while (ledger.getSealedHeight() < lastFallbackHeight) {
             ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
         }
         assertThat(releaseBond(0)).isEqualTo(new Decision(Outcome.BOND_FROZEN, lastFallbackHeight + 1));
+        assertThat(ledger.getBondDetails(getOperator(0)).releasableHeight()).isEqualTo(lastFallbackHeight + 2);
+        Decision lastClaim = ledger.submit(certify(200, 40, secondMerchant, 2, 3, 4));
         ledger.awaitConfirmed(lastFallbackHeight + 1);
 
-        assertThat(releaseBond(2).outcome()).isEqualTo(Outcome.BOND_FROZEN);
-        ledger.awaitConfirmed(releaseBond(0).height());
-        assertThat(ledger.getBalance(ledger.keys.operatorKeys.getFirst())).isEqualTo(70);
+        assertThat(releaseBond(2).outcome()).as("a claim is pending").isEqualTo(Outcome.BOND_FROZEN);
+        assertThat(releaseBond(0).outcome()).isEqualTo(Outcome.APPLIED);
+        ledger.awaitConfirmed(lastClaim.height() + SimulatedLedger.CLAIM_WINDOW_BATCHES);
+        assertThat(ledger.getBondDetails(getOperator(2)).payers())
+                .containsExactly(
+                        new BondDetails.Payer(latePayer.getPublicKey(), 180),
+                        new BondDetails.Payer(firstPayer.getPublicKey(), 135),
+                        new BondDetails.Payer(secondPayer.getPublicKey(), 45));
+        ledger.awaitConfirmed(releaseBond(2).height());
+
+        assertThat(Stream.of(treasury, firstPayer, secondPayer, latePayer).map(ledger::getBalance))
+                .containsExactly(70L, 135L, 45L, 180L);
+        assertThat(ledger.keys.operatorKeys.stream().map(ledger::getBalance)).containsOnly(0L);
     }
 
     private Certificate certify(long offset, long amount, SigningKey merchant, int... members) {
@@ -183,9 +199,7 @@ class EquivocationTest {
     }
 
     private void postBond(int member, long amount) {
-        ledger.awaitConfirmed(
-                ledger.submit(new Operation.PostBond(getOperator(member), amount), ledger.createAccount(amount))
-                        .height());
+        ledger.postBond(getOperator(member), amount);
     }
 
     private Decision releaseBond(int member) {

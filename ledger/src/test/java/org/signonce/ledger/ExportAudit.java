@@ -189,7 +189,7 @@ final class ExportAudit {
         if (outcome == Outcome.CLAIMED || outcome == Outcome.CLAIM_VOIDED) {
             assertThat(spend.inputs()).anyMatch(this::overlapsSpentCoins);
         } else {
-            spend.inputs().forEach(input -> consume(spend.id(), input));
+            spend.inputs().forEach(input -> consumeRange(spend.id(), input));
         }
     }
 
@@ -204,11 +204,11 @@ final class ExportAudit {
                     .anyMatch(input -> input.lockId().equals(lockId)
                             && input.offset() <= range.offset()
                             && range.end() <= input.end());
-            consume(spendId, range);
+            consumeRange(spendId, range);
         }
     }
 
-    private void consume(Hash spendId, Input range) {
+    private void consumeRange(Hash spendId, Input range) {
         assertThat(overlapsSpentCoins(range))
                 .as("a coin of %s is paid twice", range)
                 .isFalse();

@@ -76,7 +76,9 @@ class SettlementTest {
         assertThat(decisions)
                 .extracting(Decision::outcome)
                 .containsExactly(Outcome.SETTLED, Outcome.CLAIMED, Outcome.CLAIMED);
-        assertThat(ledger.getLock(lock.lock()).spentAmount()).isEqualTo(spendCount + 2);
+        assertThat(ledger.getLock(lock.lock()).spentAmount())
+                .as("the last claim is paid the coins 4 and 5 of a merged gap")
+                .isEqualTo(spendCount + 4);
     }
 
     @Test

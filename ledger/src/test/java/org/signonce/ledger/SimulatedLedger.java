@@ -2,12 +2,16 @@ package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,6 +62,7 @@ final class SimulatedLedger {
     static final int LOCK_LIFETIME_BATCHES = 1000;
     static final long DISTANT_HEIGHT = 2 * LOCK_LIFETIME_BATCHES;
 
+    static final String SNAPSHOT_FILE = "ledger-state.snapshot";
     static final int REVERSAL_WINDOW_BATCHES = 8;
     static final int ACCEPT_MARGIN_BATCHES = 100;
 
@@ -83,6 +88,9 @@ final class SimulatedLedger {
     final LedgerClient acquirerClient;
 
     LedgerConfig config;
+
+    /** From their next start, these nodes serve only the methods of the first release. */
+    final Set<SimulatedMachine> releasedMachines = new HashSet<>();
 
     final List<SimulatedMachine> machines = new ArrayList<>();
     private final Map<SimulatedMachine, LedgerNode> nodes = new HashMap<>();
@@ -164,7 +172,12 @@ final class SimulatedLedger {
     void start(SimulatedMachine machine) {
         nodes.remove(machine);
         machine.boot(environment -> {
-            LedgerNode node = new LedgerNode(environment, config, directory, keys.ledgerKey, machine.getEndpoint());
+            LedgerNode node = new LedgerNode(
+                    releasedMachines.contains(machine) ? ReleasedMethods.restrictEnvironment(environment) : environment,
+                    config,
+                    directory,
+                    keys.ledgerKey,
+                    machine.getEndpoint());
             nodes.put(machine, node);
             node.start();
         });
@@ -221,16 +234,33 @@ final class SimulatedLedger {
     /** Posts a bond from a new account, waits until it is credited, and returns that account's key. */
     SigningKey postBond(PublicKey operator, long amount) {
         SigningKey payerKey = createAccount(amount);
-        awaitConfirmed(
-                submit(new Operation.PostBond(operator, amount), payerKey).height());
+        Decision decision = submit(new Operation.PostBond(operator, amount), payerKey);
+        assertThat(decision.outcome()).isEqualTo(Outcome.APPLIED);
+        awaitConfirmed(decision.height());
         return payerKey;
     }
 
     /** Restarts every node, so that the primaries load their snapshots and replay the rest of their logs. */
     void restartAll() {
         machines.forEach(SimulatedMachine::losePower);
+        List<Long> initialSizes =
+                machines.stream().map(SimulatedLedger::getSnapshotBytes).toList();
         machines.forEach(this::start);
         awaitReady();
+        for (int index = 0; index < machines.size(); index++) {
+            assertThat(getSnapshotBytes(machines.get(index)))
+                    .as("a primary empties a snapshot that it cannot load")
+                    .isGreaterThanOrEqualTo(initialSizes.get(index) / 2);
+        }
+    }
+
+    private static long getSnapshotBytes(SimulatedMachine machine) {
+        SimulatedDisk disk = machine.getDisk();
+        try {
+            return disk.exists(SNAPSHOT_FILE) ? disk.open(SNAPSHOT_FILE).getSize() : 0;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     SigningKey createAccount(long balance) {

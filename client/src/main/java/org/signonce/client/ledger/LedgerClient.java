@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Certificate;
@@ -68,6 +67,7 @@ public final class LedgerClient {
     private final NetworkParameters parameters;
     private final LedgerRouting routing;
     private final PrimaryCaller caller;
+    private final SpendQueries spendQueries;
 
     public LedgerClient(Environment environment, NetworkDirectory directory) {
         this(environment, directory, DEFAULT_RETRY_TIMEOUT);
@@ -79,6 +79,7 @@ public final class LedgerClient {
         this.parameters = directory.parameters();
         this.routing = new LedgerRouting(directory);
         this.caller = new PrimaryCaller(environment, routing, retryTimeout);
+        this.spendQueries = new SpendQueries(environment, routing, caller);
     }
 
     public LedgerRouting getRouting() {
@@ -224,14 +225,7 @@ public final class LedgerClient {
     }
 
     public void getSpendStatuses(List<Spend> spends, Consumer<CallResult<List<SpendStatus>>> callback) {
-        new PartitionedCall<Spend, SpendStatus>(
-                        spends,
-                        _ -> 1,
-                        LedgerMethods.MAX_QUERY_ITEMS,
-                        (partition, chunk, onAnswered) ->
-                                caller.call(partition, LedgerMethods.GET_SPEND_STATUSES, chunk, onAnswered),
-                        callback)
-                .start(environment, routing::getSpendPartition);
+        spendQueries.getSpendStatuses(spends, callback);
     }
 
     /** See {@link LedgerMethods#GET_SPENT_RANGES}. */
@@ -248,17 +242,7 @@ public final class LedgerClient {
 
     /** Returns, for each spend, up to four settled certificates that conflict with it. */
     public void findConflicts(List<Spend> spends, Consumer<CallResult<List<List<Certificate>>>> callback) {
-        new PartitionedCall<Spend, List<Certificate>>(
-                        spends,
-                        _ -> 1,
-                        LedgerMethods.MAX_QUERY_ITEMS,
-                        (partition, chunk, onAnswered) -> caller.call(
-                                partition,
-                                LedgerMethods.FIND_CONFLICTS,
-                                chunk,
-                                result -> onAnswered.accept(result.map(bundle -> matchConflicts(chunk, bundle)))),
-                        callback)
-                .start(environment, routing::getSpendPartition);
+        spendQueries.findConflicts(spends, callback);
     }
 
     public void getRegistry(Consumer<CallResult<Registry>> callback) {
@@ -319,35 +303,12 @@ public final class LedgerClient {
     }
 
     public void getSpendDetails(List<Spend> spends, Consumer<CallResult<List<SpendDetails>>> callback) {
-        new PartitionedCall<Spend, SpendDetails>(
-                        spends,
-                        _ -> 1,
-                        LedgerMethods.MAX_QUERY_ITEMS,
-                        (partition, chunk, onAnswered) -> caller.callOrFallBack(
-                                partition,
-                                LedgerMethods.GET_SPEND_DETAILS,
-                                chunk,
-                                reply -> convertStatuses(chunk, SpendDetails::fromStatus, reply),
-                                onAnswered),
-                        callback)
-                .start(environment, routing::getSpendPartition);
+        spendQueries.getSpendDetails(spends, callback);
     }
 
     /** Returns each spend's status, with a verified proof if it is reversed. */
     public void proveReversals(List<Spend> spends, Consumer<CallResult<List<ReversalStatus>>> callback) {
-        new PartitionedCall<Spend, ReversalStatus>(
-                        spends,
-                        _ -> 1,
-                        LedgerMethods.MAX_PROVEN_SPENDS,
-                        (partition, chunk, onAnswered) -> caller.getSupport(LedgerMethods.PROVE_REVERSALS)
-                                .call(
-                                        routing.getPrimary(partition),
-                                        reply -> fetchReversalProofs(partition, chunk, reply),
-                                        reply -> convertStatuses(
-                                                chunk, (_, status) -> new ReversalStatus(status, null), reply),
-                                        onAnswered),
-                        callback)
-                .start(environment, routing::getSpendPartition);
+        spendQueries.proveReversals(spends, callback);
     }
 
     /** Returns the sums over the claims of {@code payee} in all partitions that track them. */
@@ -372,34 +333,6 @@ public final class LedgerClient {
     public void getReversalKeyAccounts(
             int partition, ReversalKeyQuery query, Consumer<CallResult<ReversalKeyPage>> callback) {
         caller.call(partition, LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, query, callback);
-    }
-
-    private void fetchReversalProofs(
-            int partition, List<Spend> spends, Consumer<CallResult<List<ReversalStatus>>> callback) {
-        caller.call(
-                partition,
-                LedgerMethods.PROVE_REVERSALS,
-                spends,
-                result ->
-                        callback.accept(PrimaryCaller.requireValid(result, signed -> signed.verify(parameters, spends))
-                                .map(signed -> signed.matchProofs(spends))));
-    }
-
-    private <R> void convertStatuses(
-            List<Spend> spends, BiFunction<Spend, SpendStatus, R> converter, Consumer<CallResult<List<R>>> callback) {
-        getSpendStatuses(
-                spends,
-                result -> callback.accept(result.map(statuses -> IntStream.range(0, spends.size())
-                        .mapToObj(index -> converter.apply(spends.get(index), statuses.get(index)))
-                        .toList())));
-    }
-
-    private static List<List<Certificate>> matchConflicts(List<Spend> spends, CertificateBundle bundle) {
-        return spends.stream()
-                .map(spend -> bundle.certificates().stream()
-                        .filter(found -> found.spend().conflictsWith(spend))
-                        .toList())
-                .toList();
     }
 
     /** The ledger restarts the listing if the lock that a page should start with has closed, so locks may repeat. */

@@ -52,7 +52,7 @@ final class LateRefunds {
      * Runs, in order, each of the {@code operations} that is a refund and that the state machine has refused for lack
      * of a hold. It passes the final decisions to {@code callback}, inside this call if there is no such refund.
      */
-    void complete(
+    void completeRefunds(
             List<SignedOperation> operations, List<Decision> decisions, Consumer<CallResult<List<Decision>>> callback) {
         completeFrom(0, operations, new ArrayList<>(decisions), callback);
     }

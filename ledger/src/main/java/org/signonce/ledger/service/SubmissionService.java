@@ -219,7 +219,8 @@ public final class SubmissionService {
                 submission.isFromAcquirer() && partition.getState().getRules().getVersion2Height() != 0;
         switch (command) {
             case null -> callback.accept(new CallResult.Success<>(List.of()));
-            case Command.RunOperations run -> lateRefunds.complete(run.operations(), partition.execute(run), callback);
+            case Command.RunOperations run ->
+                lateRefunds.completeRefunds(run.operations(), partition.execute(run), callback);
             case Command.SettleCertificates certificates
             when isRanked ->
                 callback.accept(new CallResult.Success<>(partition.execute(certificates.markFromAcquirer())));

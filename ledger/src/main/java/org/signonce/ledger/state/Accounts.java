@@ -90,7 +90,7 @@ final class Accounts {
         return true;
     }
 
-    Decision hold(Command.HoldFunds hold) {
+    Decision holdFunds(Command.HoldFunds hold) {
         Long releaseHeight = reserves.findHoldReleaseHeight(hold.holdId());
         if (releaseHeight == null) {
             if (getAvailableAmount(hold.account()) < hold.amount()) {
@@ -110,7 +110,7 @@ final class Accounts {
 
     /** Requires that all credits of batch {@code height} have arrived. */
     void releaseReserves(long height) {
-        reserves.release(height, row -> payDebts(new PublicKey(table.getHash(row, KEY))));
+        reserves.releaseAmounts(height, row -> payDebts(new PublicKey(table.getHash(row, KEY))));
     }
 
     /** Reports all debts to the partitions of their spends. It runs once, as the first batch of rules version 2 closes. */

@@ -57,15 +57,15 @@ final class BondShares {
             postedAmounts.merge(posting.payer(), amount, Long::sum);
             remainingAmount -= amount;
         }
-        scale(postedAmounts, getUnattributedAmount(bondAmount), unattributedPostedAmount);
+        scaleShares(postedAmounts, getUnattributedAmount(bondAmount), unattributedPostedAmount);
         postedAmounts.forEach(this::add);
         earlierPostings.clear();
         unattributedPostedAmount = 0;
     }
 
     /** Records that claims have reduced the bond from {@code oldAmount} to {@code newAmount}. */
-    void scale(long newAmount, long oldAmount) {
-        scale(amountsByPayer, newAmount, oldAmount);
+    void scaleShares(long newAmount, long oldAmount) {
+        scaleShares(amountsByPayer, newAmount, oldAmount);
     }
 
     void clear() {
@@ -89,7 +89,7 @@ final class BondShares {
     }
 
     /** Rounds the running sum instead of each amount, so amounts that sum to {@code denominator} sum to {@code numerator}. */
-    private static void scale(Map<PublicKey, Long> amounts, long numerator, long denominator) {
+    private static void scaleShares(Map<PublicKey, Long> amounts, long numerator, long denominator) {
         if (numerator == denominator) {
             return;
         }

@@ -189,7 +189,7 @@ final class Bonds {
                 bond,
                 claims.stream().filter(ranked -> !ranked.isPriority()).toList(),
                 unclaimedAmount);
-        bond.shares.scale(bond.amount, initialAmount);
+        bond.shares.scaleShares(bond.amount, initialAmount);
         bond.claimIds.clear();
     }
 

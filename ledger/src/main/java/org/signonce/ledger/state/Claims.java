@@ -1,5 +1,6 @@
 package org.signonce.ledger.state;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** The claims of this partition's spends: what their locks still pay, their rank, and their sums per payee. */
@@ -46,17 +48,22 @@ final class Claims {
         totals = totals.add(change);
     }
 
-    /** Records a certificate that overlaps a settled spend. {@code annotation.claim} holds the decision on it. */
-    void record(Arrival arrival, List<LockEntry> inputLocks, SpendAnnotation annotation, List<PublicKey> equivocators) {
+    /**
+     * Records a certificate that overlaps a settled spend; {@code annotation.claim} holds the decision on it. Returns the
+     * entries of its partial payments, which the caller adds to the batch.
+     */
+    List<Encodable> recordClaim(
+            Arrival arrival, List<LockEntry> inputLocks, SpendAnnotation annotation, List<PublicKey> equivocators) {
         Spend spend = arrival.getSpend();
         PublicKey payee = spend.payee().key();
+        List<Encodable> entries = new ArrayList<>();
         if (!batch.isVersion2()) {
             if (annotation.isClaimed()) {
                 batch.sendToBonds(new Credit.Claim(spend.id(), payee, spend.amount(), equivocators));
             }
         } else if (annotation.isClaimed()) {
             annotation.lockPaidAmount =
-                    consumeUnspentCoins(arrival, inputLocks, Objects.requireNonNull(annotation.claim), payee);
+                    consumeUnspentCoins(arrival, inputLocks, Objects.requireNonNull(annotation.claim), payee, entries);
             annotation.isPriorityClaim = arrival.hasPriority();
             long releaseHeight = Settlement.isMerchantPayment(spend) ? batch.getWindowEndHeight() : 0;
             creditPayee(arrival, annotation.lockPaidAmount, releaseHeight);
@@ -67,15 +74,16 @@ final class Claims {
                     releaseHeight));
             addToTotals(payee, new ClaimTotals(1, amount, 0, amount));
         } else {
-            annotation.lockPaidAmount =
-                    consumeUnspentCoins(arrival, inputLocks, Objects.requireNonNull(annotation.claim), spend.owner());
+            annotation.lockPaidAmount = consumeUnspentCoins(
+                    arrival, inputLocks, Objects.requireNonNull(annotation.claim), spend.owner(), entries);
             creditIfPositive(spend.owner(), AccountMovement.Kind.RETURNED_SPEND, annotation.lockPaidAmount, spend);
         }
         spends.putAnnotation(spend, annotation);
+        return entries;
     }
 
     /** Handles a repeated certificate, so that a cheater cannot lower a victim's rank by submitting it first. */
-    void maybePromote(Arrival arrival, SpendAnnotation annotation) {
+    void maybePromoteClaim(Arrival arrival, SpendAnnotation annotation) {
         if (annotation.isClaimed() && !annotation.isPriorityClaim && batch.isVersion2() && arrival.hasPriority()) {
             annotation.isPriorityClaim = true;
             spends.putAnnotation(arrival.getSpend(), annotation);
@@ -96,7 +104,11 @@ final class Claims {
 
     /** Consumes the spend's coins that are unspent in live locks, and returns their number. */
     private long consumeUnspentCoins(
-            Arrival arrival, List<LockEntry> inputLocks, Decision decision, PublicKey recipient) {
+            Arrival arrival,
+            List<LockEntry> inputLocks,
+            Decision decision,
+            PublicKey recipient,
+            List<Encodable> entries) {
         Spend spend = arrival.getSpend();
         long amount = 0;
         for (int index = 0; index < inputLocks.size(); index++) {
@@ -109,7 +121,7 @@ final class Claims {
                         ranges.subList(first, Math.min(ranges.size(), first + MAX_RANGES_PER_ENTRY)).stream()
                                 .flatMapToLong(range -> LongStream.of(range.offset(), range.end()))
                                 .toArray());
-                batch.addEntry(Entries.encodePartialPayment(spend.id(), recipient, input.lockId(), coins));
+                entries.add(Entries.encodePartialPayment(spend.id(), recipient, input.lockId(), coins));
                 amount += coins.getTotalLength();
             }
         }

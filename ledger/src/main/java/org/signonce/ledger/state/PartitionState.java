@@ -106,7 +106,7 @@ public final class PartitionState {
                 run.operations().stream().map(operationRunner::run).toList();
             case Command.RecordEvidence(Evidence evidence) ->
                 List.of(data.evidenceFeed().publish(evidence));
-            case Command.HoldFunds hold -> List.of(data.accounts().hold(hold));
+            case Command.HoldFunds hold -> List.of(data.accounts().holdFunds(hold));
             case Command.RunHeldRefund(SignedOperation signed, long releaseHeight) ->
                 List.of(operationRunner.runRefund(signed, (Operation.Refund) signed.operation(), releaseHeight));
             case Command.Control control -> {
@@ -153,7 +153,7 @@ public final class PartitionState {
             case Command.ApplyCredits page -> applyCredits(page, logPosition);
             case Command.FinishBatch _ -> finishBatch();
             case Command.SealBatch seal -> sealBatch(seal.summaries());
-            case Command.ScheduleRules(long height) -> data.rules().schedule(height);
+            case Command.ScheduleRules(long height) -> data.rules().scheduleVersion2(height);
             case Command.SetWindows windows ->
                 data.rules().setWindows(data.batch().getHeight() + 1, windows);
             case Command.StakeGenesisBonds(long minBond) -> operationRunner.stakeGenesisBonds(minBond);
@@ -179,11 +179,11 @@ public final class PartitionState {
                             hasDueReclaims()));
         }
         if (close.height() == data.rules().getVersion2Height()) {
-            migration.run();
+            migration.migrateState();
         }
         data.bonds().payDueClaims(close.claimWindowMillis());
         if (isCoordinator()) {
-            policy.refresh();
+            policy.refreshPolicy();
         }
         OpenBatch.Closure closure = data.batch().close();
         // The constructor of Totals checks that value is conserved.

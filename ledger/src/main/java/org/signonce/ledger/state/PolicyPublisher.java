@@ -27,19 +27,19 @@ final class PolicyPublisher {
         // The floor cannot be lowered again, so one that no committee can reach would end the network.
         return quorumOverlap < policy.minQuorumOverlap() || quorumOverlap > Committee.MAX_SIZE
                 ? Outcome.INVALID_TERMS
-                : publish(quorumOverlap, policy.minBond());
+                : publishPolicy(quorumOverlap, policy.minBond());
     }
 
     Outcome setMinBond(long minBond) {
-        return publish(registry.getPolicy().minQuorumOverlap(), minBond);
+        return publishPolicy(registry.getPolicy().minQuorumOverlap(), minBond);
     }
 
     /** Closes and opens the committees whose bonds have crossed the minimum. */
-    void refresh() {
+    void refreshPolicy() {
         setMinBond(registry.getPolicy().minBond());
     }
 
-    private Outcome publish(int minQuorumOverlap, long minBond) {
+    private Outcome publishPolicy(int minQuorumOverlap, long minBond) {
         if (!batch.isVersion2()) {
             return Outcome.INVALID_TERMS;
         }

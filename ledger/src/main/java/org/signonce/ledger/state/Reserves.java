@@ -65,7 +65,7 @@ final class Reserves {
     }
 
     /** Releases the reserves of batch {@code height}, and passes each affected row to {@code onReleased}. */
-    void release(long height, IntConsumer onReleased) {
+    void releaseAmounts(long height, IntConsumer onReleased) {
         releaseHeightsByHoldId.values().removeIf(releaseHeight -> releaseHeight == height);
         Int2LongLinkedOpenHashMap amounts = amountsByReleaseHeight.remove(height);
         if (amounts != null) {

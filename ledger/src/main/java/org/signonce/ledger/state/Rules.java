@@ -40,7 +40,7 @@ public final class Rules {
         return version2Height != 0 && height >= version2Height;
     }
 
-    void schedule(long height) {
+    void scheduleVersion2(long height) {
         version2Height = height;
     }
 

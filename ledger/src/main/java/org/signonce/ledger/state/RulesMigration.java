@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.ClaimTotals;
@@ -31,7 +32,7 @@ final class RulesMigration {
         this.commandReader = commandReader;
     }
 
-    void run() {
+    void migrateState() {
         data.accounts().announceDebts();
         boolean mayHaveClaims = data.evidenceFeed().getSize() > 0;
         boolean hadBonds = false;
@@ -92,11 +93,13 @@ final class RulesMigration {
                 .addToTotals(
                         spend.payee().key(),
                         new ClaimTotals(1, spend.amount(), 0, annotation.getOutstandingAmount(spend)));
-        if (spend.getPayeeLock() == null) {
-            data.batch()
-                    .recordMovement(
-                            spend.payee().key(),
-                            new StoredMovement.Payment(0, logPosition, bundleIndex, /* isClaimed= */ true));
+        switch (spend.payee()) {
+            case Payee.Account(PublicKey account) ->
+                data.batch()
+                        .recordMovement(
+                                account,
+                                new StoredMovement.Payment(0, logPosition, bundleIndex, /* isClaimed= */ true));
+            case Payee.NewLock _ -> {}
         }
     }
 }

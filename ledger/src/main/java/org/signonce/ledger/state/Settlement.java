@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.signonce.ledger.store.LruCache;
@@ -17,6 +18,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -87,7 +89,7 @@ final class Settlement {
         SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
         Decision decision = spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation);
         if (decision != null) {
-            claims.maybePromote(arrival, annotation);
+            claims.maybePromoteClaim(arrival, annotation);
             return decision;
         }
         List<SpendHistory.SpentRange> conflicts = spends.findConflicts(spend, inputLocks);
@@ -96,11 +98,14 @@ final class Settlement {
             decision = batch.decide(annotation.reversal == null ? Outcome.CLAIMED : Outcome.CLAIM_VOIDED);
             annotation.claim = decision;
             addSpendEntry(arrival, decision, outcomeIds);
-            // The entries of the partial payments are not in the log, so they need a block of their own.
-            batch.flushSpendEntries(arrival.logPosition(), outcomeIds);
-            Arrays.fill(outcomeIds, (byte) 0);
-            claims.record(arrival, inputLocks, annotation, equivocators);
-            batch.flushEntries();
+            List<Encodable> partialPayments = claims.recordClaim(arrival, inputLocks, annotation, equivocators);
+            if (!partialPayments.isEmpty()) {
+                // The log does not hold these entries, so they need a block of their own.
+                batch.flushSpendEntries(arrival.logPosition(), outcomeIds);
+                Arrays.fill(outcomeIds, (byte) 0);
+                partialPayments.forEach(batch::addEntry);
+                batch.flushEntries();
+            }
             return decision;
         }
         if (!areAllLive(inputLocks)) {
@@ -135,15 +140,19 @@ final class Settlement {
                     spend.owner(), AccountMovement.of(AccountMovement.Kind.RETURNED_SPEND, spend.amount(), spend.id()));
             return Outcome.RETURNED;
         }
-        Lock payeeLock = spend.getPayeeLock();
-        if (payeeLock == null) {
-            batch.creditAccount(
-                    spend.payee().key(),
-                    new StoredMovement.Payment(
-                            spend.amount(), arrival.logPosition(), arrival.index(), /* isClaimed= */ false),
-                    isMerchantPayment(spend) ? batch.getWindowEndHeight() : 0);
-            return Outcome.SETTLED;
-        }
+        return switch (spend.payee()) {
+            case Payee.Account(PublicKey account) -> {
+                var payment = new StoredMovement.Payment(
+                        spend.amount(), arrival.logPosition(), arrival.index(), /* isClaimed= */ false);
+                batch.creditAccount(account, payment, isMerchantPayment(spend) ? batch.getWindowEndHeight() : 0);
+                yield Outcome.SETTLED;
+            }
+            case Payee.NewLock _ -> createPayeeLock(spend);
+        };
+    }
+
+    private Outcome createPayeeLock(Spend spend) {
+        Lock payeeLock = Objects.requireNonNull(spend.getPayeeLock());
         if (registry.permitsTerms(payeeLock.terms())) {
             batch.createLock(payeeLock);
             return Outcome.SETTLED;

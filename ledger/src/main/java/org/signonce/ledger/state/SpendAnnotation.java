@@ -81,9 +81,7 @@ final class SpendAnnotation implements Encodable {
         if (isClaimed()) {
             return lockPaidAmount + bondPaidAmount;
         }
-        return certificate.outcome() == Outcome.SETTLED || certificate.outcome() == Outcome.SETTLED_TO_ACCOUNT
-                ? spend.amount()
-                : 0;
+        return certificate.outcome().isPaidInFull() ? spend.amount() : 0;
     }
 
     /** Returns the part of a claim that is neither paid nor cancelled. */

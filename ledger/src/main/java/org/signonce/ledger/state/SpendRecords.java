@@ -110,7 +110,7 @@ final class SpendRecords {
     void recordSettlement(
             Spend spend, List<LockEntry> inputLocks, Decision decision, long logPosition, int bundleIndex) {
         for (int index = 0; index < inputLocks.size(); index++) {
-            consume(spend, inputLocks.get(index), spend.inputs().get(index), decision, logPosition, bundleIndex);
+            consumeRange(spend, inputLocks.get(index), spend.inputs().get(index), decision, logPosition, bundleIndex);
         }
     }
 
@@ -118,7 +118,7 @@ final class SpendRecords {
     void recordPartialSettlement(
             Spend spend, LockEntry lock, List<Input> ranges, Decision decision, long logPosition, int bundleIndex) {
         for (Input range : ranges) {
-            consume(spend, locks.getEntry(lock.row()), range, decision, logPosition, bundleIndex);
+            consumeRange(spend, locks.getEntry(lock.row()), range, decision, logPosition, bundleIndex);
         }
     }
 
@@ -146,7 +146,7 @@ final class SpendRecords {
         historyIndex.put(HistoryIndex.Kind.SPEND_ANNOTATION, spendId, annotation);
     }
 
-    private void consume(
+    private void consumeRange(
             Spend spend, LockEntry lock, Input range, Decision decision, long logPosition, int bundleIndex) {
         SpendHistory.SpentRange record = new SpendHistory.SpentRange(
                 spend.id(), range.offset(), range.amount(), decision, logPosition, bundleIndex);

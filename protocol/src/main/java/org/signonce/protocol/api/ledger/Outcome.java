@@ -102,6 +102,38 @@ public enum Outcome implements Encodable {
         return id >= FIRST_REFUSAL_ID;
     }
 
+    /** Returns whether a certificate with this outcome has paid its whole amount from its locks to its payee. */
+    public boolean isPaidInFull() {
+        return switch (this) {
+            case SETTLED, SETTLED_TO_ACCOUNT -> true;
+            case APPLIED,
+                    RETURNED,
+                    CLAIMED,
+                    CLAIM_VOIDED,
+                    VOIDED,
+                    REFUND_DUE,
+                    LOCK_RECLAIMED,
+                    INVALID_SIGNATURE,
+                    INSUFFICIENT_VOTES,
+                    UNKNOWN_COMMITTEE,
+                    UNKNOWN_LOCK,
+                    LOCK_MISMATCH,
+                    RANGE_OUT_OF_BOUNDS,
+                    WRONG_PARTITION,
+                    UNAUTHORIZED,
+                    INSUFFICIENT_FUNDS,
+                    INVALID_TERMS,
+                    ALREADY_REGISTERED,
+                    UNKNOWN_OPERATOR,
+                    LIMIT_EXCEEDED,
+                    NOT_SETTLED,
+                    IRREVERSIBLE,
+                    BOND_FROZEN,
+                    INVALID_EVIDENCE,
+                    REFUND_ID_REUSED -> false;
+        };
+    }
+
     /** Returns the name used in JSON and metrics, such as {@code refund_due}. */
     public String getExternalName() {
         return name().toLowerCase(Locale.ROOT);

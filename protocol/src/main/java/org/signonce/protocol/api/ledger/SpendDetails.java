@@ -55,7 +55,7 @@ public record SpendDetails(
                 status.certificate() == null ? null : status.certificate().outcome();
         return new SpendDetails(
                 status,
-                outcome == Outcome.SETTLED || outcome == Outcome.SETTLED_TO_ACCOUNT ? spend.amount() : 0,
+                outcome != null && outcome.isPaidInFull() ? spend.amount() : 0,
                 0,
                 outcome == Outcome.CLAIMED && status.reversal() == null ? spend.amount() : 0,
                 false,

@@ -1,0 +1,29 @@
+# Partial payment, claim ranks and bond shares
+
+## Problem
+
+One overlapping coin turned a whole payment into a claim, while the lock kept the rest for the cheater. The cheater could then dilute the bond with claims to itself: victims of 99,999 got 990 each.
+A released bond went to the operator's voting key, which all its nodes hold.
+
+## Partial payment
+
+The unspent coins cannot come from the list of conflicts, which stops at four, nor always from the lock's interval set, which merges gaps beyond 1,024. The interval set is used while its length
+equals the spent amount, and the lock's history otherwise. Ignoring merged gaps would bound the work, but a cheater could then hide nearly a whole lock in one.
+
+A certificate with a reclaimed lock and no overlap is still refused whole. Nobody equivocated, so there is no bond to claim from.
+
+## Rank
+
+The design asks for claims that an acquirer *signed* as accepted. The ledger instead logs that a bundle came over a TLS connection of an organization that runs gateways. This needs no new key, and covers
+released gateways and their stored outboxes. The cost is that an auditor sees the rank in the export but cannot verify it. A later submission by a gateway promotes a claim; otherwise the cheater would submit its victims' certificates first.
+
+Claims of the first release join the first rank. Their gateways already have receipts and would never promote them.
+
+## Shares
+
+Returning a bond in proportion to all postings makes a top-up pay for earlier claims. So each payout scales the shares that exist at that time, with the running sum rounded so that they add up exactly.
+The first release froze a convicted operator's bond for ever. Its remainder can now be released once no claim is pending or possible.
+
+## Committees
+
+Only partition 0 has the bonds, so it publishes the list of underbonded committees when that changes. A copy of all bonds in each partition would reopen a committee one batch sooner, at the price of a broadcast for each posting.

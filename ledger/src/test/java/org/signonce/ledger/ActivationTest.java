@@ -1,0 +1,228 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.SignedHeader;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.ledger.AccountMovement;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BondDetails;
+import org.signonce.protocol.api.ledger.ClaimTotals;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendDetails;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.storage.DiskFile;
+
+/**
+ * Starts rules version 2 on the disks of a 5-of-7 network that commit 9f6e65e wrote. Never regenerate them. They hold:
+ *
+ * <ul>
+ *   <li>bonds of 300 and 100 from two treasuries for member 2, which has paid a claim of 100 and has one of 60 pending;
+ *   <li>a joined operator, whose bond of 50 from the first treasury was released before the second posted 20;
+ *   <li>a reversed payment of 300, of which its payee still owes 250, and a settled one of 40;
+ *   <li>a 1-of-1 committee.
+ * </ul>
+ */
+class ActivationTest {
+    private static final Path ARCHIVE = Path.of("src/test/resources/released-ledger.zip");
+
+    private final SigningKey firstTreasury = createKey(1);
+    private final SigningKey secondTreasury = createKey(2);
+    private final SigningKey joinedOperator = createKey(3);
+    private final SigningKey owner = createKey(4);
+    private final SigningKey debtor = createKey(5);
+    private final SigningKey victim = createKey(6);
+    private final SigningKey pendingVictim = createKey(9);
+    private SimulatedLedger ledger;
+    private SignedHeader releasedHeader;
+    private OwnedLock lock;
+    private Spend reversed;
+    private Spend settled;
+    private Spend paidClaim;
+    private Spend pendingClaim;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void releasedStateIsWholeUnderTheNewRules(boolean hasSnapshots) throws IOException {
+        loadDisks(1, hasSnapshots);
+        ledger.restartAll();
+        awaitVersion2();
+        ledger.restartAll();
+
+        SealedBatch batch = ledger.call(
+                callback -> ledger.client.getBatch(1, releasedHeader.header().height(), callback));
+        assertThat(batch.header().header()).isEqualTo(releasedHeader.header());
+        assertThat(ledger.getPolicy(1).minBond()).isZero();
+        assertThat(ledger.getPolicy(1).committees())
+                .extracting(NetworkPolicy.CommitteeStatus::state)
+                .containsExactly(NetworkPolicy.CommitteeState.OPEN, NetworkPolicy.CommitteeState.BELOW_FLOOR);
+        assertThat(ledger.getAccount(debtor.getPublicKey()).reversalKey())
+                .isEqualTo(createKey(7).getPublicKey());
+        assertThat(ledger.getMovements(victim)).contains(AccountMovement.ofClaimedPayment(paidClaim, 0));
+        assertMigratedAmounts();
+
+        ledger.submit(new Operation.Issue(debtor.getPublicKey(), 250), ledger.keys.issuerKey);
+        ledger.submit(new Operation.ReleaseBond(joinedOperator.getPublicKey()), ledger.keys.issuerKey);
+        assertThat(ledger.submit(new Operation.Refund(settled, 40), victim).outcome())
+                .isEqualTo(Outcome.APPLIED);
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 3);
+        assertThat(ledger.getSpendDetails(reversed).refunds()).isEqualTo(new SpendDetails.Refunds(300, 0, 0));
+        assertThat(Stream.of(owner, secondTreasury, joinedOperator).map(ledger::getBalance))
+                .containsExactly(340L, 900L, 50L);
+        new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void oldRulesApplyUntilEveryPrimaryIsUpgraded(int releasedPartition) throws IOException {
+        loadDisks(1, true);
+        SimulatedMachine released = ledger.getPrimary(releasedPartition);
+        ledger.releasedMachines.add(released);
+        ledger.machines.forEach(ledger::start);
+        ledger.awaitConfirmed(releasedHeader.header().height() + 10);
+        SigningKey merchant = ledger.keys.createKey();
+        SignedSpend overlapping = ledger.createSpend(lock, 1000, 100, merchant);
+        ledger.submit(ledger.certify(ledger.createSpend(lock, 1000, 10, merchant)));
+        ledger.awaitConfirmed(ledger.submitAsAcquirer(ledger.certify(overlapping, 2, 3, 4, 5, 6))
+                .height());
+
+        assertThat(Stream.of(0, 1, 2).map(ledger::getPolicy))
+                .allMatch(policy -> policy.rulesVersion() == 1 && policy.rulesHeight() == 0);
+        assertThat(ledger.getAccountDetails(merchant).getAvailableAmount()).isEqualTo(10);
+        assertThat(ledger.getSpendDetails(overlapping.spend()).outstandingAmount())
+                .isEqualTo(100);
+        assertThat(ledger.getSpendDetails(reversed).refunds().receivedAmount()).isZero();
+        assertThat(ledger.submit(new Operation.SetMinBond(1), ledger.keys.issuerKey)
+                        .outcome())
+                .isEqualTo(Outcome.INVALID_TERMS);
+
+        ledger.releasedMachines.clear();
+        released.kill();
+        ledger.start(released);
+        awaitVersion2();
+        assertThat(ledger.getClaimTotals(merchant)).isEqualTo(new ClaimTotals(1, 100, 100, 0));
+        new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    /** Payments, reversals and refunds continue while nodes lose power around the activation. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void allPartitionsActivateAtOneHeightUnderCrashes(long seed) throws IOException {
+        loadDisks(seed, true);
+        ledger.machines.forEach(ledger::start);
+        var random = ledger.simulation.getRandom();
+        SigningKey merchant = ledger.keys.createKey();
+        for (int step = 0; step < 30; step++) {
+            SignedSpend payment = ledger.createSpend(lock, 1000 + 10L * step, 10, merchant);
+            ledger.submit(ledger.certify(payment));
+            SimulatedMachine machine = ledger.machines.get(random.nextInt(ledger.machines.size()));
+            if (step % 4 == 0 && machine.isRunning()) {
+                machine.losePower();
+                ledger.start(machine);
+            }
+            ledger.simulation.runFor(Duration.ofMillis(random.nextInt(700)));
+            Operation payback =
+                    step % 2 == 0 ? new Operation.Reverse(payment.spend()) : new Operation.Refund(payment.spend(), 10);
+            SignedOperation signed = ledger.client.signOperation(payback, merchant);
+            // A payment of the last batch of version 1 has no reserve, so its refund has to wait for its credit.
+            while (ledger.submit(signed).outcome() == Outcome.INSUFFICIENT_FUNDS) {
+                ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
+            }
+        }
+        awaitVersion2();
+
+        assertThat(Stream.of(0, 1, 2)
+                        .map(partition -> ledger.getPolicy(partition).rulesHeight())
+                        .distinct())
+                .hasSize(1);
+        assertMigratedAmounts();
+        assertThat(ledger.getAccount(merchant.getPublicKey())).isEqualTo(new AccountStatus(0, 0, null));
+        ledger.destroyDisk(ledger.getPrimary(ledger.getPartition(lock)));
+        ledger.start(ledger.getPrimary(ledger.getPartition(lock)));
+        new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    private void assertMigratedAmounts() {
+        assertThat(ledger.getBondDetails(ledger.keys.committee.operators().get(2))
+                        .payers())
+                .containsExactly(
+                        new BondDetails.Payer(firstTreasury.getPublicKey(), 180),
+                        new BondDetails.Payer(secondTreasury.getPublicKey(), 60));
+        assertThat(ledger.getBondDetails(joinedOperator.getPublicKey()).payers())
+                .containsExactly(new BondDetails.Payer(secondTreasury.getPublicKey(), 20));
+        assertThat(ledger.getSpendDetails(reversed).refunds()).isEqualTo(new SpendDetails.Refunds(50, 0, 250));
+        assertThat(ledger.getSpendStatus(reversed).refundedAmount()).isEqualTo(50);
+        assertThat(ledger.getClaimTotals(victim)).isEqualTo(new ClaimTotals(1, 100, 100, 0));
+        assertThat(ledger.getClaimTotals(pendingVictim)).isEqualTo(new ClaimTotals(1, 60, 60, 0));
+        assertThat(ledger.getSpendDetails(pendingClaim).bondPaidAmount()).isEqualTo(60);
+    }
+
+    private void awaitVersion2() {
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 6);
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(2);
+    }
+
+    private void loadDisks(long seed, boolean hasSnapshots) throws IOException {
+        ledger = new SimulatedLedger(new TestNetwork(1, 5, 7), seed, 3, 1, SimulatedLedger.createConfig(8, 777));
+        try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
+            for (SimulatedMachine machine : ledger.machines) {
+                machine.losePower();
+                machine.replaceDisk(
+                        readDisk(archive.getPath(machine.getEndpoint().host()), hasSnapshots));
+            }
+            ByteReader expected =
+                    new ByteReader(ledger.keys.networkId, Files.readAllBytes(archive.getPath("expected")));
+            releasedHeader = SignedHeader.readFrom(expected);
+            Lock storedLock = Lock.readFrom(expected);
+            lock = new OwnedLock(owner, storedLock, storedLock.computeId(ledger.keys.networkId));
+            reversed = Spend.readFrom(expected);
+            settled = Spend.readFrom(expected);
+            paidClaim = Spend.readFrom(expected);
+            pendingClaim = Spend.readFrom(expected);
+        }
+        // The run that wrote the disks drew its keys from the same sequence.
+        ledger.keys.random.setSeed(-seed);
+    }
+
+    private static SimulatedDisk readDisk(Path directory, boolean hasSnapshots) throws IOException {
+        SimulatedDisk disk = new SimulatedDisk();
+        try (Stream<Path> paths = Files.list(directory)) {
+            for (Path path : paths.sorted().toList()) {
+                String fileName = path.getFileName().toString();
+                if (hasSnapshots || !fileName.equals(SimulatedLedger.SNAPSHOT_FILE)) {
+                    DiskFile file = disk.open(fileName);
+                    file.write(0, ByteBuffer.wrap(Files.readAllBytes(path)));
+                    file.sync();
+                }
+            }
+        }
+        disk.syncDirectory();
+        return disk;
+    }
+
+    private static SigningKey createKey(int index) {
+        return SigningKey.generate(new Random(1000 + index));
+    }
+}

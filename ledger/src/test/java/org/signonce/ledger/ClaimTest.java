@@ -1,0 +1,263 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.api.ledger.AccountMovement;
+import org.signonce.protocol.api.ledger.ClaimTotals;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.MovementPage;
+import org.signonce.protocol.api.ledger.MovementQuery;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SpendDetails;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+
+/** What locks and bonds pay of certificates that overlap settled coins. Member 2 of the committee equivocates. */
+class ClaimTest {
+    private final SimulatedLedger ledger = new SimulatedLedger();
+    private final OwnedLock lock = ledger.fundLock(100_000);
+    private final SigningKey owner = lock.ownerKey();
+    private final SigningKey firstMerchant = ledger.keys.createKey();
+    private final SigningKey secondMerchant = ledger.keys.createKey();
+    private final PublicKey equivocator = ledger.keys.committee.operators().get(2);
+
+    @AfterEach
+    void auditBatches() {
+        ledger.awaitConfirmed(ledger.getSealedHeight() + SimulatedLedger.CLAIM_WINDOW_BATCHES + 4);
+        new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    @Test
+    void lockPaysAllItsUnspentCoinsAndEveryPaymentIsListed() {
+        List<Certificate> payments = settleBothEndsAndPayTwice();
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
+
+        assertThat(Stream.of(owner, firstMerchant, secondMerchant).map(ledger::getBalance))
+                .containsExactly(2L, 99_998L, 0L);
+        assertThat(ledger.getLock(lock.lock()).state()).isEqualTo(LockStatus.State.FULLY_SPENT);
+        assertAmounts(payments.getFirst(), 99_998, 0, 1);
+        assertAmounts(payments.getLast(), 0, 0, 99_999);
+        assertThat(ledger.getMovements(firstMerchant))
+                .containsExactly(
+                        AccountMovement.ofClaimedPayment(payments.getFirst().spend(), 99_998));
+        assertThat(ledger.getMovements(secondMerchant))
+                .containsExactly(
+                        AccountMovement.ofClaimedPayment(payments.getLast().spend(), 0));
+
+        payments.forEach(ledger::submitAsAcquirer);
+        assertThat(ledger.getClaimTotals(firstMerchant)).isEqualTo(new ClaimTotals(1, 1, 0, 1));
+        assertThat(ledger.getClaimTotals(secondMerchant)).isEqualTo(new ClaimTotals(1, 99_999, 0, 99_999));
+    }
+
+    @Test
+    void releasedMovementQueryEmitsOnlyReleasedKinds() {
+        Certificate payment = settleBothEndsAndPayTwice().getFirst();
+        var query = new MovementQuery(firstMerchant.getPublicKey(), 0, Long.MAX_VALUE, Long.MAX_VALUE, 8);
+
+        MovementPage page = ledger.call(callback -> ledger.clientEnvironment
+                .getNetwork()
+                .call(
+                        ledger.getPrimary(ledger.getPartition(lock)).getEndpoint(),
+                        LedgerMethods.GET_MOVEMENTS,
+                        query,
+                        Duration.ofSeconds(1),
+                        callback));
+
+        assertThat(page.entries())
+                .extracting(MovementPage.Entry::movement)
+                .containsExactly(AccountMovement.of(AccountMovement.Kind.CLAIM_PAID, 99_998, payment.id()));
+    }
+
+    @Test
+    void victimsArePaidBeforeTheOwnersOwnClaims() {
+        ledger.postBond(equivocator, 200_000);
+        OwnedLock largeLock = ledger.fundLocks(List.of(owner), 10_000_000, SimulatedLedger.DISTANT_HEIGHT)
+                .getFirst();
+        List<Certificate> payments = settleBothEndsAndPayTwice();
+        SigningKey accomplice = ledger.keys.createKey();
+        settle(largeLock, 0, 10_000_000);
+        Certificate ownClaim = certify(ledger.createSpend(largeLock, 0, 10_000_000, owner));
+        Certificate accompliceClaim = certify(ledger.createSpend(largeLock, 0, 10_000_000, accomplice));
+        ledger.submitAsAcquirer(ownClaim);
+        long height = ledger.submit(accompliceClaim).height();
+
+        ledger.awaitConfirmed(height);
+        assertThat(ledger.getBondDetails(equivocator).priorityClaimAmount()).isEqualTo(100_000);
+        ledger.restartAll();
+        ledger.awaitConfirmed(height + SimulatedLedger.CLAIM_WINDOW_BATCHES);
+
+        assertThat(Stream.of(firstMerchant, secondMerchant).map(ledger::getBalance))
+                .containsOnly(99_999L);
+        assertAmounts(payments.getFirst(), 99_998, 1, 0);
+        assertAmounts(ownClaim, 0, 50_000, 9_950_000);
+        assertAmounts(accompliceClaim, 0, 50_000, 9_950_000);
+        assertThat(ledger.getClaimTotals(secondMerchant)).isEqualTo(new ClaimTotals(1, 99_999, 99_999, 0));
+    }
+
+    @Test
+    void acquirerRaisesTheRankOfAClaimThatTheOwnerSubmittedFirst() {
+        ledger.postBond(equivocator, 100);
+        settle(lock, 0, 100_000);
+        Certificate payment = certify(ledger.createSpend(lock, 0, 300, firstMerchant));
+        Decision decision = ledger.submit(payment);
+        ledger.submit(certify(ledger.createSpend(lock, 0, 100_000, owner)));
+        ledger.awaitConfirmed(decision.height());
+        assertThat(ledger.getSpendDetails(payment.spend()).isPriorityClaim()).isFalse();
+
+        assertThat(ledger.submitAsAcquirer(payment)).isEqualTo(decision);
+        ledger.awaitConfirmed(decision.height() + SimulatedLedger.CLAIM_WINDOW_BATCHES);
+
+        assertAmounts(payment, 0, 100, 200);
+    }
+
+    /** With 1,200 spends the lock's lowest gaps are merged, and their payment needs two entries. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1200})
+    void everyGapBetweenManyConflictsIsPaid(int conflictCount) {
+        ledger.submit(IntStream.range(0, conflictCount)
+                .mapToObj(index -> ledger.certify(ledger.createSpend(lock, 3L * index + 1, 1, owner)))
+                .toList());
+        Certificate payment = certify(ledger.createSpend(lock, 0, 5000, firstMerchant));
+        Certificate inGap = ledger.certify(ledger.createSpend(lock, 2, 1, secondMerchant));
+        Certificate beyond = ledger.certify(ledger.createSpend(lock, 5000, 1, secondMerchant));
+
+        assertThat(ledger.submit(List.of(payment, inGap, beyond)))
+                .extracting(Decision::outcome)
+                .containsExactly(Outcome.CLAIMED, Outcome.CLAIMED, Outcome.SETTLED);
+        assertAmounts(payment, 5000 - conflictCount, 0, conflictCount);
+        assertAmounts(inGap, 0, 0, 1);
+        assertThat(ledger.getLock(lock.lock()).spentRanges()).isEqualTo(IntervalSet.ofBounds(0, 5001));
+    }
+
+    @Test
+    void coinsOfAReclaimedLockJoinTheClaim() {
+        OwnedLock expiring = ledger.fundLocks(List.of(owner), 40, ledger.getSealedHeight() + 5)
+                .getFirst();
+        OwnedLock untouched = ledger.fundLocks(List.of(owner), 7, SimulatedLedger.DISTANT_HEIGHT)
+                .getFirst();
+        ledger.awaitConfirmed(
+                ledger.submit(new Operation.Reclaim(0, expiring.id()), owner).height());
+        settle(lock, 0, 1);
+        Certificate payment = certify(ledger.createSpend(
+                owner,
+                new Payee.Account(firstMerchant.getPublicKey()),
+                lock.range(0, 100),
+                expiring.range(0, 40),
+                untouched.range(0, 7)));
+
+        assertThat(ledger.submit(payment).outcome()).isEqualTo(Outcome.CLAIMED);
+        assertAmounts(payment, 106, 0, 41);
+    }
+
+    @Test
+    void partlyPaidSpendToALockCreditsAnAccount() {
+        settle(lock, 0, 1);
+        Certificate transfer = certify(ledger.createSpend(
+                owner, new Payee.NewLock(ledger.createTerms(firstMerchant.getPublicKey(), 99)), lock.range(0, 100)));
+
+        ledger.awaitConfirmed(ledger.submitAsAcquirer(transfer).height());
+
+        assertThat(ledger.getAccountDetails(firstMerchant).getAvailableAmount()).isEqualTo(99);
+        assertThat(ledger.<List<LockStatus>>call(
+                        callback -> ledger.client.getLocks(0, firstMerchant.getPublicKey(), callback)))
+                .isEmpty();
+    }
+
+    @Test
+    void voidedCertificateReturnsOnlyItsUnspentCoins() {
+        settle(lock, 0, 30);
+        Certificate tap = certify(ledger.createSpend(lock, 0, 100, firstMerchant));
+        ledger.submit(new Operation.Reverse(tap.spend()), firstMerchant);
+
+        Decision decision = ledger.submit(tap);
+        ledger.awaitConfirmed(decision.height());
+
+        assertThat(decision.outcome()).isEqualTo(Outcome.CLAIM_VOIDED);
+        assertThat(ledger.getSpendDetails(tap.spend()).returnedAmount()).isEqualTo(70);
+        assertThat(ledger.getBalance(owner)).isEqualTo(100);
+        assertThat(ledger.getClaimTotals(firstMerchant)).isEqualTo(ClaimTotals.ZERO);
+    }
+
+    @Test
+    void refundsAreLimitedToWhatLocksAndBondsHavePaid() {
+        ledger.postBond(equivocator, 10);
+        settle(lock, 0, 30);
+        Certificate payment = certify(ledger.createSpend(lock, 0, 100, firstMerchant));
+        long height = ledger.submitAsAcquirer(payment).height();
+
+        assertThat(Stream.of(71, 70).map(amount -> refund(payment, amount)))
+                .containsExactly(Outcome.LIMIT_EXCEEDED, Outcome.APPLIED);
+        ledger.awaitConfirmed(height + SimulatedLedger.CLAIM_WINDOW_BATCHES);
+        assertThat(ledger.getAccountDetails(firstMerchant).reservedAmount()).isEqualTo(10);
+        assertThat(Stream.of(11, 10).map(amount -> refund(payment, amount)))
+                .containsExactly(Outcome.LIMIT_EXCEEDED, Outcome.APPLIED);
+    }
+
+    /** With a delay of 2, the reversal is in the batch of the payout, and its cancellation comes too late. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void reversalLeavesThePayeeNothingWheneverTheBondPays(int delayBatches) {
+        ledger.postBond(equivocator, 1000);
+        settle(lock, 0, 30);
+        Certificate payment = certify(ledger.createSpend(lock, 0, 100, firstMerchant));
+        long height = ledger.submitAsAcquirer(payment).height();
+        ledger.awaitConfirmed(height + delayBatches);
+
+        assertThat(ledger.submit(new Operation.Reverse(payment.spend()), firstMerchant)
+                        .outcome())
+                .isEqualTo(Outcome.REFUND_DUE);
+        ledger.awaitConfirmed(height + 7);
+
+        long expectedBondPayment = delayBatches < SimulatedLedger.CLAIM_WINDOW_BATCHES - 1 ? 0 : 30;
+        assertThat(ledger.getBalance(firstMerchant)).isZero();
+        assertThat(ledger.getBalance(owner)).isEqualTo(100 + expectedBondPayment);
+        assertThat(ledger.getClaimTotals(firstMerchant)).isEqualTo(new ClaimTotals(1, 30, expectedBondPayment, 0));
+    }
+
+    private List<Certificate> settleBothEndsAndPayTwice() {
+        settle(lock, 0, 1);
+        ledger.submit(certify(ledger.createSpend(lock, 99_999, 1, owner)));
+        List<Certificate> payments = List.of(
+                certify(ledger.createSpend(lock, 0, 99_999, firstMerchant)),
+                ledger.certify(ledger.createSpend(lock, 1, 99_999, secondMerchant), 0, 1, 2));
+        payments.forEach(payment ->
+                assertThat(ledger.submitAsAcquirer(payment).outcome()).isEqualTo(Outcome.CLAIMED));
+        return payments;
+    }
+
+    private void settle(OwnedLock source, long offset, long amount) {
+        ledger.submit(ledger.certify(ledger.createSpend(source, offset, amount, owner), 0, 1, 2));
+    }
+
+    private Certificate certify(SignedSpend spend) {
+        return ledger.certify(spend, 2, 3, 4);
+    }
+
+    private Outcome refund(Certificate payment, long amount) {
+        return ledger.submit(new Operation.Refund(payment.spend(), amount), firstMerchant)
+                .outcome();
+    }
+
+    private void assertAmounts(
+            Certificate claim, long expectedLockPaid, long expectedBondPaid, long expectedOutstanding) {
+        assertThat(ledger.getSpendDetails(claim.spend()))
+                .extracting(SpendDetails::lockPaidAmount, SpendDetails::bondPaidAmount, SpendDetails::outstandingAmount)
+                .containsExactly(expectedLockPaid, expectedBondPaid, expectedOutstanding);
+    }
+}
