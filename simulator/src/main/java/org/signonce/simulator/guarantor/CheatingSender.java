@@ -58,7 +58,12 @@ final class CheatingSender {
         };
         sentPayments.add(payment);
         if (random.nextInt(4) > 0) {
-            client.requestVotes(operator.getOperatorKey(), List.of(payment), TIMEOUT, _ -> {});
+            boolean isMarked = markedPayments.contains(payment);
+            client.requestVotes(operator.getOperatorKey(), List.of(payment), TIMEOUT, outcomes -> {
+                if (isMarked && outcomes.getFirst() instanceof VoteOutcome.Voted) {
+                    throw operator.getSimulation().createFailure(GuarantorScenario.FORBIDDEN_VOTE + ": " + payment.id(), null);
+                }
+            });
             return;
         }
         // Former primaries get requests too, and some get a competing spend.

@@ -20,7 +20,9 @@ import org.signonce.simulator.Counters;
  * each vote and each settled spend of the run, and every spend that it has marked as reversed.
  */
 public final class GuarantorScenario {
-    private static final Duration FAULT_PERIOD = Duration.ofSeconds(8);
+    static final String FORBIDDEN_VOTE = "vote for a reversed spend or for settled coins";
+
+private static final Duration FAULT_PERIOD = Duration.ofSeconds(8);
     private static final Duration FEED_DEADLINE = Duration.ofSeconds(3);
     private static final int MAX_RECOVERY_ATTEMPTS = 30;
     private static final ControllerConfig CONTROLLER_CONFIG =
@@ -84,7 +86,7 @@ public final class GuarantorScenario {
         int forbiddenVoteCount = sender.requestUntilAnswered(forbiddenPayments, MAX_RECOVERY_ATTEMPTS);
         if (forbiddenVoteCount > 0) {
             throw simulation.createFailure(
-                    "%d reversed spends or respends of settled coins got a vote".formatted(forbiddenVoteCount), null);
+                    "%s: %d spends".formatted(FORBIDDEN_VOTE, forbiddenVoteCount), null);
         }
         counters.add("forbidden_spends_refused", forbiddenPayments.size());
     }

@@ -214,7 +214,7 @@ public final class SimulatedOperator {
     }
 
     private SpendFeedPage readSpendFeed(SpendFeedQuery query) {
-        int start = Math.toIntExact(query.cursor().next().index());
+        int start = (int) Math.min(settledRanges.size(), query.cursor().next().index());
         int end = Math.min(settledRanges.size(), start + FEED_PAGE_RANGES);
         return new SpendFeedPage(
                 List.of(0),

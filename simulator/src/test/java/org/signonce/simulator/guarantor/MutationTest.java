@@ -1,5 +1,12 @@
 package org.signonce.simulator.guarantor;
 
+import org.signonce.guarantor.feed.FeedProgress;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.KeyRange;
+import org.signonce.guarantor.feed.ProgressExchange;
+import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.guarantor.VoteResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -21,23 +28,50 @@ import org.signonce.runtime.simulated.SimulationFailure;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
-/** Shows that the simulation can fail: with any one safety mechanism removed, some seed finds a double signature. */
+/** Shows that the simulation can fail: with any one safety mechanism removed, some seed finds a violation. */
 class MutationTest {
     private static final int MAX_SEEDS = 1_000;
 
     @Test
     void findsADoubleSignatureWhenWritesAreAcknowledgedBeforeTheFsync() {
-        assertDoubleSignatureIsFound(MutationTest::removeFsyncWait);
+        assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::removeFsyncWait);
     }
 
     @Test
     void findsADoubleSignatureWhenMembersOnlyPretendToSeal() {
-        assertDoubleSignatureIsFound(MutationTest::removeSeal);
+        assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::removeSeal);
     }
 
     @Test
     void findsADoubleSignatureWhenARestartKeepsTheIncarnation() {
-        assertDoubleSignatureIsFound(MutationTest::removeIncarnation);
+        assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::removeIncarnation);
+    }
+
+    @Test
+    void findsAForbiddenVoteWhenReversalsAreNotMarked() {
+        assertViolationIsFound(GuarantorScenario.FORBIDDEN_VOTE, MutationTest::removeMarks);
+    }
+
+    @Test
+    void findsAForbiddenVoteWhenAPrimaryResumesTheFeedTooFarAhead() {
+        assertViolationIsFound(GuarantorScenario.FORBIDDEN_VOTE, MutationTest::overstateFeedProgress);
+    }
+
+    private static Environment removeMarks(Environment environment) {
+        List<Handler<VoteRequest, VoteResponse>> voteHandlers = new ArrayList<>();
+        Environment mutated = Decorators.wrapHandler(environment, GuarantorMethods.VOTE, handler -> {
+            voteHandlers.add(handler);
+            return handler;
+        });
+        return Decorators.wrapHandler(mutated, GuarantorMethods.MARK_REVERSED,
+                _ -> (caller, request, responder) -> voteHandlers.getFirst().handle(caller, request.voteRequest(), responder));
+    }
+
+    /** A node believes that the first ranges of the feed are durable, whether or not a primary has read them. */
+    private static Environment overstateFeedProgress(Environment environment) {
+        List<FeedProgress> falseProgress = List.of(new FeedProgress(0, KeyRange.ALL, new SpendFeedPosition(0, 8), 0));
+        return Decorators.wrapHandler(environment, ProgressExchange.SHARE_PROGRESS,
+                handler -> (caller, _, responder) -> handler.handle(caller, falseProgress, responder));
     }
 
     private static Environment removeFsyncWait(Environment environment) {
@@ -83,22 +117,22 @@ class MutationTest {
         return Decorators.override(Environment.class, environment, "getRandom", _ -> constant);
     }
 
-    private static void assertDoubleSignatureIsFound(UnaryOperator<Environment> mutation) {
+    private static void assertViolationIsFound(String violation, UnaryOperator<Environment> mutation) {
         OptionalLong failingSeed = LongStream.range(0, MAX_SEEDS)
-                .filter(seed -> findsDoubleSignature(seed, mutation))
+                .filter(seed -> findsViolation(seed, violation, mutation))
                 .findFirst();
 
         assertThat(failingSeed).isPresent();
-        System.out.println("first double signature at seed " + failingSeed.getAsLong());
+        System.out.println("first " + violation + " at seed " + failingSeed.getAsLong());
     }
 
-    private static boolean findsDoubleSignature(long seed, UnaryOperator<Environment> mutation) {
+    private static boolean findsViolation(long seed, String violation, UnaryOperator<Environment> mutation) {
         try {
             new GuarantorScenario(seed, mutation).run();
             return false;
         } catch (SimulationFailure failure) {
             // A mutation may also cost liveness, which is not what this test looks for.
-            return failure.getMessage().contains(SignOnceMonitor.DOUBLE_SIGNATURE);
+            return failure.getMessage().contains(violation);
         }
     }
 }
