@@ -15,7 +15,7 @@ import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.reconfiguration.Reconfigurer;
 import org.signonce.guarantor.store.Checkpointer;
 import org.signonce.guarantor.store.LockStore;
-import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.store.RecordTable;
 import org.signonce.guarantor.vote.RecordService;
 import org.signonce.guarantor.vote.VoteService;
 import org.signonce.protocol.KeyRange;
@@ -136,7 +136,7 @@ public final class GuarantorNode implements Node {
 
     private void registerGauges(LockStore store, ReplicaSet replicas) {
         Metrics metrics = environment.getMetrics();
-        LockTable table = store.getTable();
+        RecordTable table = store.getTable();
         metrics.registerGauge(
                 "signonce_guarantor_locks", "Locks with records.", () -> (double) table.countLocks(KeyRange.ALL));
         metrics.registerGauge(

@@ -39,7 +39,7 @@ public final class WatchtowerNode implements Node {
     private final LedgerLink ledger;
     private final OverlapDetector detector;
     private final PublicReportQueue publicReports;
-    private @Nullable EvidenceFeed feed;
+    private @Nullable EvidenceStore feed;
     private int verifyingSubmissionCount;
 
     public WatchtowerNode(Environment environment, WatchtowerConfig config, NetworkDirectory directory) {
@@ -71,12 +71,12 @@ public final class WatchtowerNode implements Node {
 
     /** Creates the evidence log. A replacement needs nothing else: it reads earlier evidence from the ledger. */
     public static void initialize(Storage storage) {
-        storage.createLog(EvidenceFeed.LOG_NAME).close(() -> {});
+        storage.createLog(EvidenceStore.LOG_NAME).close(() -> {});
     }
 
     @Override
     public void start() {
-        EvidenceFeed openedFeed = new EvidenceFeed(environment, networkId, config.maxEvidencePerOperator());
+        EvidenceStore openedFeed = new EvidenceStore(environment, networkId, config.maxEvidencePerOperator());
         feed = openedFeed;
         // The previous process may have stopped between publishing a conviction and submitting it.
         openedFeed.listConvictions().forEach(this::convictOperator);
@@ -201,7 +201,7 @@ public final class WatchtowerNode implements Node {
                         .sum();
     }
 
-    private EvidenceFeed getFeed() {
+    private EvidenceStore getFeed() {
         return Objects.requireNonNull(feed, "the watchtower is not started");
     }
 }

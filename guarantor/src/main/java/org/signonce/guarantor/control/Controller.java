@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.signonce.guarantor.control.OperationRunner.Operation;
+import org.signonce.guarantor.control.AdminOperationRunner.Operation;
 import org.signonce.guarantor.control.admin.OperationKind;
 import org.signonce.guarantor.control.admin.OperationStatus;
 import org.signonce.guarantor.control.admin.OperatorStatus;
@@ -43,7 +43,7 @@ public final class Controller {
     private final ShardMapStore store;
     private final Leadership leadership;
     private final List<Integer> committeeIds;
-    private final OperationRunner runner;
+    private final AdminOperationRunner runner;
     private final Map<ShardId, Long> retryTimesMillis = new HashMap<>();
     private final Set<ShardId> closedShards = new HashSet<>();
 
@@ -69,7 +69,7 @@ public final class Controller {
         this.store = store;
         this.leadership = leadership;
         this.committeeIds = List.copyOf(committeeIds);
-        runner = new OperationRunner(environment, store, this::handleResult);
+        runner = new AdminOperationRunner(environment, store, this::handleResult);
         monitor = createMonitor();
     }
 

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
-import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.store.RecordTable;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
@@ -28,7 +28,7 @@ public final class SpendFollower {
             Environment environment,
             NetworkDirectory directory,
             PublicKey operator,
-            LockTable table,
+            RecordTable table,
             ProgressTable progress,
             Counter recordCounter) {}
 
@@ -41,7 +41,7 @@ public final class SpendFollower {
             Environment environment,
             NetworkDirectory directory,
             PublicKey operator,
-            LockTable table,
+            RecordTable table,
             ReplicaSet replicas) {
         Counter recordCounter = environment
                 .getMetrics()

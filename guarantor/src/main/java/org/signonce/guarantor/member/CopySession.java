@@ -88,15 +88,15 @@ final class CopySession {
             return;
         }
         long startNanos = environment.getMonotonicNanos();
-        PageRequest pageRequest =
-                new PageRequest(request.parent(), request.range(), afterSequence, cursor, store.getFloorMillis());
+        LockPageRequest pageRequest =
+                new LockPageRequest(request.parent(), request.range(), afterSequence, cursor, store.getFloorMillis());
         environment
                 .getNetwork()
                 .call(request.source().endpoint(), MemberMethods.READ_PAGE, pageRequest, PAGE_TIMEOUT, result -> {
                     reading = false;
                     switch (result) {
-                        case CallResult.Success<PageResponse> success -> handlePage(success.value(), startNanos);
-                        case CallResult.Failure<PageResponse> failure ->
+                        case CallResult.Success<LockPageResponse> success -> handlePage(success.value(), startNanos);
+                        case CallResult.Failure<LockPageResponse> failure ->
                             failStep(
                                     failure.code(),
                                     "cannot read from %s: %s"
@@ -105,7 +105,7 @@ final class CopySession {
                 });
     }
 
-    private void handlePage(PageResponse response, long startNanos) {
+    private void handlePage(LockPageResponse response, long startNanos) {
         if (closed) {
             return;
         }

@@ -26,8 +26,8 @@ public final class MemberMethods {
             createMethod(113, "seal", Codec.of(ShardConfiguration::readFrom), MemberState.CODEC);
 
     /** Returns one page of records to a new member. */
-    public static final Method<PageRequest, PageResponse> READ_PAGE =
-            createMethod(114, "read_page", Codec.of(PageRequest::readFrom), Codec.of(PageResponse::readFrom));
+    public static final Method<LockPageRequest, LockPageResponse> READ_PAGE =
+            createMethod(114, "read_page", Codec.of(LockPageRequest::readFrom), Codec.of(LockPageResponse::readFrom));
 
     /** Makes a new member copy records for a bounded time; the next call resumes the copy. */
     public static final Method<CopyRequest, CopyResponse> COPY =

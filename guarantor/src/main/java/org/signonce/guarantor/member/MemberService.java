@@ -4,7 +4,7 @@ import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LockStore;
-import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.store.RecordTable;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -72,15 +72,15 @@ public final class MemberService {
                 "%s is not an unsealed member of shard %s".formatted(replicas.getSelf(), request.shardId()));
     }
 
-    private PageResponse readPage(PageRequest request) {
+    private LockPageResponse readPage(LockPageRequest request) {
         MemberState state = replicas.getState(request.parent());
-        LockTable table = store.getTable();
+        RecordTable table = store.getTable();
         int pageBytes = config.pageBytes() * (state == MemberState.SERVING ? 1 : GuarantorConfig.SEALED_PAGE_FACTOR);
         LockPage page = store.readPage(request.range(), request.afterSequence(), request.cursor(), pageBytes);
         RangeSummary summary = page.next() == null && state != MemberState.SERVING
                 ? table.summarize(request.range(), Math.max(request.floorMillis(), store.getFloorMillis()))
                 : null;
-        return new PageResponse(replicas.getSelf(), state, table.getSequence(), page, summary);
+        return new LockPageResponse(replicas.getSelf(), state, table.getSequence(), page, summary);
     }
 
     private void handleInstall(InstallRequest request, Responder<Member> responder) {

@@ -9,7 +9,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
-import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.store.RecordTable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -28,7 +28,7 @@ final class RecordCoalescer {
 
     private final Environment environment;
     private final GuarantorConfig config;
-    private final LockTable table;
+    private final RecordTable table;
     private final ReplicaSet replicas;
     private final LedgerClient ledger;
     private final boolean hasLedger;
@@ -41,7 +41,7 @@ final class RecordCoalescer {
             Environment environment,
             GuarantorConfig config,
             NetworkDirectory directory,
-            LockTable table,
+            RecordTable table,
             ReplicaSet replicas) {
         this.environment = environment;
         this.config = config;

@@ -60,8 +60,8 @@ final class Reconfiguration {
         minLockHeight = reopenHeight;
         readMap(map -> {
             beginSeal();
-            survey(map, MemberMethods.SEAL, List.of(), surveys -> {
-                if (surveys.stream().anyMatch(ParentSurvey::isReadable)) {
+            queryParents(map, MemberMethods.SEAL, List.of(), allStates -> {
+                if (allStates.stream().anyMatch(ParentStates::isReadable)) {
                     // Such a shard may have voted for a lock of minLockHeight until this seal.
                     attempt.finish(
                             new ReconfigurationResult.Failed(null, "the shard has its records and needs a failover"));
@@ -95,22 +95,22 @@ final class Reconfiguration {
 
     private void precopy(ShardMap map, Runnable onDone) {
         attempt.beginStep(ReconfigurationProgress.Step.PRECOPY);
-        planTransfers(map, MemberMethods.INSPECT, transfers -> {
-            transfers.forEach(transfer -> precopySourceIds.add(transfer.source().nodeId()));
-            // The second round picks up what the faster transfers missed while they waited for the slowest.
-            BiConsumer<Transfer, Runnable> task =
-                    (transfer, done) -> transfer.precopy(attempt, plan.precopyBytesPerSecond(), 1, done);
-            Attempt.runAll(transfers, task, () -> Attempt.runAll(transfers, task, onDone));
+        planCopies(map, MemberMethods.INSPECT, copies -> {
+            copies.forEach(copy -> precopySourceIds.add(copy.source().nodeId()));
+            // The second round picks up what the faster copies missed while they waited for the slowest.
+            BiConsumer<RangeCopy, Runnable> task =
+                    (copy, done) -> copy.precopy(attempt, plan.precopyBytesPerSecond(), 1, done);
+            Attempt.runAll(copies, task, () -> Attempt.runAll(copies, task, onDone));
         });
     }
 
     private void sealAndCopy(ShardMap map) {
         beginSeal();
-        planTransfers(map, MemberMethods.SEAL, transfers -> {
+        planCopies(map, MemberMethods.SEAL, copies -> {
             attempt.beginStep(ReconfigurationProgress.Step.COPY);
             Attempt.runAll(
-                    transfers,
-                    (transfer, done) -> transfer.complete(attempt, 1, done),
+                    copies,
+                    (copy, done) -> copy.complete(attempt, 1, done),
                     () -> install(map, plan.parents()));
         });
     }
@@ -120,45 +120,45 @@ final class Reconfiguration {
         sealMillis = attempt.getEnvironment().getMonotonicMillis();
     }
 
-    private void survey(
+    private void queryParents(
             ShardMap map,
             Method<ShardConfiguration, MemberState> method,
             List<String> awaitedIds,
-            Consumer<List<ParentSurvey>> callback) {
-        List<ParentSurvey> surveys =
-                plan.parents().stream().map(ParentSurvey::new).toList();
+            Consumer<List<ParentStates>> callback) {
+        List<ParentStates> allStates =
+                plan.parents().stream().map(ParentStates::new).toList();
         Attempt.runAll(
-                surveys,
-                (survey, done) -> survey.run(attempt, map, method, awaitedIds, done),
-                () -> callback.accept(surveys));
+                allStates,
+                (parentStates, done) -> parentStates.queryMembers(attempt, map, method, awaitedIds, done),
+                () -> callback.accept(allStates));
     }
 
-    private void planTransfers(
-            ShardMap map, Method<ShardConfiguration, MemberState> method, Consumer<List<Transfer>> callback) {
+    private void planCopies(
+            ShardMap map, Method<ShardConfiguration, MemberState> method, Consumer<List<RangeCopy>> callback) {
         List<String> awaitedIds =
                 Stream.concat(targetNodeIds.stream(), precopySourceIds.stream()).toList();
-        survey(map, method, awaitedIds, surveys -> {
-            List<Transfer> transfers = new ArrayList<>();
-            for (ParentSurvey survey : surveys) {
-                if (!survey.isReadable()) {
-                    attempt.finish(survey.describeUnreadable());
+        queryParents(map, method, awaitedIds, allStates -> {
+            List<RangeCopy> copies = new ArrayList<>();
+            for (ParentStates parentStates : allStates) {
+                if (!parentStates.isReadable()) {
+                    attempt.finish(parentStates.describeUnreadable());
                     return;
                 }
                 plan.children().stream()
                         .filter(child ->
-                                child.range().overlaps(survey.getParent().range()))
-                        .forEach(child -> addTransfers(map, survey, child, transfers));
+                                child.range().overlaps(parentStates.getParent().range()))
+                        .forEach(child -> addCopies(map, parentStates, child, copies));
             }
-            callback.accept(transfers);
+            callback.accept(copies);
         });
     }
 
-    private void addTransfers(
-            ShardMap map, ParentSurvey survey, ReconfigurationPlan.Child child, List<Transfer> transfers) {
-        ShardConfiguration parent = survey.getParent();
+    private void addCopies(
+            ShardMap map, ParentStates parentStates, ReconfigurationPlan.Child child, List<RangeCopy> copies) {
+        ShardConfiguration parent = parentStates.getParent();
         for (String targetId : child.nodeIds()) {
-            for (String sourceId : survey.chooseSources(targetId, precopySourceIds)) {
-                transfers.add(new Transfer(
+            for (String sourceId : parentStates.chooseSources(targetId, precopySourceIds)) {
+                copies.add(new RangeCopy(
                         parent, parent.intersect(child.range()), map.getNode(sourceId), map.getNode(targetId)));
             }
         }

@@ -208,7 +208,7 @@ final class LockSegment {
         }
     }
 
-    /** See {@link LockTable#coalesceLock}. */
+    /** See {@link RecordTable#coalesceLock}. */
     int coalesceLock(int slot, IntervalSet spentRanges, long nowSeconds, boolean isForced) {
         LockState decoded = decodeState(slot);
         applyChange(slot, decoded, state -> {

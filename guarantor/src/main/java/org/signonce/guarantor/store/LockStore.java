@@ -22,13 +22,13 @@ public final class LockStore {
     private static final String LOG_NAME = "guarantor";
 
     private final RecordLog log;
-    private final LockTable table;
+    private final RecordTable table;
     private final List<InstallRecord> installRecords = new ArrayList<>();
     private final ByteWriter writer = new ByteWriter();
     private long floorMillis;
     private long checkpointStartPosition;
 
-    private LockStore(RecordLog log, LockTable table) {
+    private LockStore(RecordLog log, RecordTable table) {
         this.log = log;
         this.table = table;
     }
@@ -47,7 +47,7 @@ public final class LockStore {
     public static LockStore open(Environment environment, NetworkId networkId) {
         RecordLog log = environment.getStorage().openLog(LOG_NAME);
         LockStore store = new LockStore(
-                log, new LockTable(networkId, environment.getRandom().nextLong()));
+                log, new RecordTable(networkId, environment.getRandom().nextLong()));
         log.replay(
                 log.getStartPosition(),
                 entry -> store.apply(new ByteReader(networkId, entry.payload()).readFully(LogEntry::readTagged)));
@@ -64,7 +64,7 @@ public final class LockStore {
     }
 
     /** Returns the table. A record added to it directly is durable only after {@link #append} of its entry. */
-    public LockTable getTable() {
+    public RecordTable getTable() {
         return table;
     }
 

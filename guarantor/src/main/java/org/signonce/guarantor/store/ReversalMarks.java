@@ -19,7 +19,7 @@ public final class ReversalMarks {
         return new SpendRecord(Hash.ZERO, List.of(new SpendRecord.Range(getKey(spend), fallbackTimeMillis, 0, 1)));
     }
 
-    public static boolean isMarked(LockTable table, SpendRecord spend) {
+    public static boolean isMarked(RecordTable table, SpendRecord spend) {
         return table.containsLock(getKey(spend));
     }
 

@@ -7,7 +7,7 @@ import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockState;
-import org.signonce.guarantor.store.LockTable;
+import org.signonce.guarantor.store.RecordTable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
@@ -22,10 +22,10 @@ import org.signonce.runtime.rpc.Responder;
 /** Serves the public methods that only read. */
 public final class RecordService {
     private final Network network;
-    private final LockTable table;
+    private final RecordTable table;
     private final ReplicaSet replicas;
 
-    public RecordService(Network network, LockTable table, ReplicaSet replicas) {
+    public RecordService(Network network, RecordTable table, ReplicaSet replicas) {
         this.network = network;
         this.table = table;
         this.replicas = replicas;

@@ -31,7 +31,7 @@ class LogEntryTest {
 
     @Test
     void encodesLockStates() {
-        LockTable table = new LockTable(NETWORK_ID, 0);
+        RecordTable table = new RecordTable(NETWORK_ID, 0);
         table.addSpend(SPEND, 3);
         String stateHex = "00000000" + "090a03" + SPEND_ID_HEX;
 

@@ -20,7 +20,7 @@ import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.member.InstallRequest;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.member.MemberState;
-import org.signonce.guarantor.member.PageResponse;
+import org.signonce.guarantor.member.LockPageResponse;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Handler;
@@ -97,7 +97,7 @@ class MutationTest {
                 mutated,
                 MemberMethods.READ_PAGE,
                 page -> page.state() == MemberState.SERVING
-                        ? new PageResponse(
+                        ? new LockPageResponse(
                                 page.source(),
                                 MemberState.SEALED,
                                 page.sequence(),

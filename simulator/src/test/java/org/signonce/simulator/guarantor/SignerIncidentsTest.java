@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.member.MemberMethods;
-import org.signonce.guarantor.member.PageResponse;
+import org.signonce.guarantor.member.LockPageResponse;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
 import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LogEntry;
@@ -37,7 +37,7 @@ class SignerIncidentsTest extends OperatorFixture {
             LockPage emptyPage = new LockPage(
                     new LogEntry.Locks(0, 0, new byte[0]), response.page().next());
             return exportsNothing
-                    ? new PageResponse(
+                    ? new LockPageResponse(
                             response.source(), response.state(), response.sequence(), emptyPage, response.summary())
                     : response;
         });

@@ -17,7 +17,7 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The states of the members of one parent configuration, from which the sources of its records are chosen. */
-final class ParentSurvey {
+final class ParentStates {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final ShardConfiguration parent;
@@ -25,7 +25,7 @@ final class ParentSurvey {
     private final Set<String> pendingNodeIds;
     private boolean reported;
 
-    ParentSurvey(ShardConfiguration parent) {
+    ParentStates(ShardConfiguration parent) {
         this.parent = parent;
         this.pendingNodeIds = new TreeSet<>(parent.getNodeIds());
     }
@@ -38,7 +38,7 @@ final class ParentSurvey {
      * Calls {@code method} on every member. Runs {@code onReported} when all have answered or failed, or earlier if the
      * answers suffice and include {@code awaitedNodeIds}, so that a dead member costs no timeout.
      */
-    void run(
+    void queryMembers(
             Attempt attempt,
             ShardMap map,
             Method<ShardConfiguration, MemberState> method,

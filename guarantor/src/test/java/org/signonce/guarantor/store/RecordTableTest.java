@@ -15,14 +15,14 @@ import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
-class LockTableTest {
+class RecordTableTest {
     private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
     /** Spans four segments. */
     private static final long KEY_LIMIT = 4 << 22;
 
     private final Random random = new Random(1);
-    private final LockTable source = new LockTable(NETWORK_ID, 1);
-    private final LockTable target = new LockTable(NETWORK_ID, 2);
+    private final RecordTable source = new RecordTable(NETWORK_ID, 1);
+    private final RecordTable target = new RecordTable(NETWORK_ID, 2);
     private final List<LockKey> keys = IntStream.range(0, 2_000)
             .mapToObj(_ -> new LockKey(random.nextLong(KEY_LIMIT), random.nextLong(), random.nextLong()))
             .toList();
@@ -167,7 +167,7 @@ class LockTableTest {
         return lockCount;
     }
 
-    private void assertOffsets(LockTable table, Predicate<LockKey> isExpected) {
+    private void assertOffsets(RecordTable table, Predicate<LockKey> isExpected) {
         long expectedAmount = 0;
         for (LockKey key : keys) {
             LockState state = table.findLock(key);

@@ -10,7 +10,7 @@ import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.protocol.KeyRange;
 
 /** Drives the copy of one key range from one source to one new member. */
-record Transfer(ShardConfiguration parent, KeyRange range, NodeEntry source, NodeEntry target) {
+record RangeCopy(ShardConfiguration parent, KeyRange range, NodeEntry source, NodeEntry target) {
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(5);
     /** A pass of this size takes a few milliseconds, and the pass after the seal is no larger. */
     private static final long SMALL_PASS_BYTES = 256 << 10;

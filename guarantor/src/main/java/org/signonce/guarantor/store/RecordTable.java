@@ -20,7 +20,7 @@ import org.signonce.protocol.crypto.NetworkId;
  * once. The table is divided by partition key into small segments: no operation rehashes or moves more than one, and a
  * scan of a range visits only that range. Each change has a sequence number, from which a copy finds its delta.
  */
-public final class LockTable {
+public final class RecordTable {
     /** Gives 1,024 segments for each committee. */
     private static final int SEGMENT_KEY_BITS = 22;
 
@@ -36,7 +36,7 @@ public final class LockTable {
     @SuppressWarnings("UnusedVariable")
     private int prefetchChecksum;
 
-    public LockTable(NetworkId networkId, long hashSeed) {
+    public RecordTable(NetworkId networkId, long hashSeed) {
         context = new LockSegment.Context(networkId, hashSeed);
     }
 

@@ -14,14 +14,14 @@ import org.signonce.protocol.codec.Encodable;
  * @param sequence the source's latest change; cursors and sequence numbers are valid only for the process {@code source}
  * @param summary the totals of the whole range, on the last page unless the source is serving
  */
-public record PageResponse(
+public record LockPageResponse(
         Member source,
         MemberState state,
         long sequence,
         LockPage page,
         @Nullable RangeSummary summary) implements Encodable {
-    static PageResponse readFrom(ByteReader reader) {
-        return new PageResponse(
+    static LockPageResponse readFrom(ByteReader reader) {
+        return new LockPageResponse(
                 Member.readFrom(reader),
                 MemberState.readFrom(reader),
                 reader.readVarint(),

@@ -21,7 +21,7 @@ import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.storage.RecordLog;
 
 /** The durable list of verified evidence and its long polls. A log record is one encoded {@link Evidence}. */
-final class EvidenceFeed {
+final class EvidenceStore {
     static final String LOG_NAME = "evidence";
     private static final int MAX_POLLS = 16_384;
 
@@ -37,7 +37,7 @@ final class EvidenceFeed {
 
     private record Poll(boolean convictionsOnly, int firstIndex, Responder<FeedPage> responder) {}
 
-    EvidenceFeed(Environment environment, NetworkId networkId, int maxEvidencePerOperator) {
+    EvidenceStore(Environment environment, NetworkId networkId, int maxEvidencePerOperator) {
         this.environment = environment;
         this.log = environment.getStorage().openLog(LOG_NAME);
         this.maxEvidencePerOperator = maxEvidencePerOperator;

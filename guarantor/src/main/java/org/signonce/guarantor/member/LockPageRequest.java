@@ -12,11 +12,11 @@ import org.signonce.protocol.codec.Encodable;
  *
  * @param floorMillis the reader's floor, below which the summary counts no locks
  */
-public record PageRequest(
+public record LockPageRequest(
         ShardConfiguration parent, KeyRange range, long afterSequence, ScanCursor cursor, long floorMillis)
         implements Encodable {
-    static PageRequest readFrom(ByteReader reader) {
-        return new PageRequest(
+    static LockPageRequest readFrom(ByteReader reader) {
+        return new LockPageRequest(
                 ShardConfiguration.readFrom(reader),
                 KeyRange.readFrom(reader),
                 reader.readVarint(),

@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs reconfigurations and keeps their status, logs and metrics. */
-final class OperationRunner {
-    private static final Logger LOG = LoggerFactory.getLogger(OperationRunner.class);
+final class AdminOperationRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminOperationRunner.class);
     private static final int MAX_FINISHED_OPERATIONS = 64;
 
     static final class Operation {
@@ -79,7 +79,7 @@ final class OperationRunner {
     private final List<Operation> running = new ArrayList<>();
     private final Deque<OperationStatus> finished = new ArrayDeque<>();
 
-    OperationRunner(
+    AdminOperationRunner(
             Environment environment, ShardMapStore store, BiConsumer<Operation, ReconfigurationResult> onResult) {
         this.environment = environment;
         this.reconfigurer = new Reconfigurer(environment, store);
