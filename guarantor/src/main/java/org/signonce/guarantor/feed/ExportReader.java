@@ -9,10 +9,11 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.SettledRange;
 import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
@@ -52,8 +53,18 @@ final class ExportReader {
                 height,
                 cursor,
                 result -> environment.offload(
-                        () -> result.map(
-                                page -> new Page(extractRanges(height, page, committeeIds), page.nextCursor())),
+                        () -> {
+                            try {
+                                return result.map(page -> new Page(
+                                        new ByteReader(parameters.networkId(), page.entries())
+                                                .readFully(entries -> extractRanges(height, entries, committeeIds)),
+                                        page.nextCursor()));
+                            } catch (DecodeException exception) {
+                                return new CallResult.Failure<Page>(
+                                        ErrorCode.MALFORMED,
+                                        "invalid export of height=%d: %s".formatted(height, exception.getMessage()));
+                            }
+                        },
                         callback));
     }
 
@@ -62,15 +73,12 @@ final class ExportReader {
         return 2 * Math.ceilDiv(parameters.lockLifetimeMillis(), parameters.batchIntervalMillis()) + 2;
     }
 
-    /** An export does not say which coins a claim consumed, so all of its inputs count as spent. */
-    private List<SettledRange> extractRanges(long height, ExportPage page, List<Integer> committeeIds) {
+    /** All inputs of a claim count as spent: it or the spends that it overlaps have consumed them. */
+    private List<SettledRange> extractRanges(long height, ByteReader entries, List<Integer> committeeIds) {
         long maxFallbackTimeMillis = parameters.getBatchTimeMillis(height + getMaxLockHeights());
         List<SettledRange> ranges = new ArrayList<>();
-        ByteReader entries = new ByteReader(parameters.networkId(), page.entries());
         while (entries.getRemaining() > 0) {
-            int length = entries.readBoundedInt("entry length", entries.getRemaining());
-            ByteReader entry = new ByteReader(parameters.networkId(), page.entries(), entries.getPosition(), length);
-            entries.skip(length);
+            ByteReader entry = new ByteReader(parameters.networkId(), entries.readBytes("entry", Integer.MAX_VALUE));
             if (entry.readByte() != SPEND_ENTRY_TAG) {
                 continue;
             }

@@ -33,6 +33,9 @@ final class PartitionFollower {
 
     private static final long MAX_CATCH_UP_MILLIS = 5_000;
 
+    /** Bounds the delay that one write adds to a vote. */
+    private static final int MAX_RANGES_PER_WRITE = 1024;
+
     private final SpendFollower.Context context;
     private final Environment environment;
     private final ShardPrimary primary;
@@ -71,8 +74,12 @@ final class PartitionFollower {
     }
 
     boolean isCatchingUp() {
-        long nowMillis = environment.getMonotonicMillis();
-        return nowMillis < catchUpDeadlineMillis || nowMillis - pollMillis >= MIN_OUTAGE_MILLIS;
+        return environment.getMonotonicMillis() < catchUpDeadlineMillis;
+    }
+
+    /** Also true between the end of a pause and the poll that notices it. */
+    boolean suspendsVotes() {
+        return isCatchingUp() || environment.getMonotonicMillis() - pollMillis >= MIN_OUTAGE_MILLIS;
     }
 
     long getLagMillis() {
@@ -113,12 +120,12 @@ final class PartitionFollower {
         }
         addRanges(page.ranges(), () -> {
             cursor = page.cursor();
+            if (!page.hasMore() && !hasGap()) {
+                completeMillis = pollMillis;
+                endCatchUp();
+            }
             finishPoll(page.hasMore());
         });
-        if (!page.hasMore() && !hasGap()) {
-            completeMillis = pollMillis;
-            endCatchUp();
-        }
     }
 
     private void finishPoll(boolean hasMore) {
@@ -188,7 +195,9 @@ final class PartitionFollower {
             return;
         }
         List<SpendRecord> spends = new ArrayList<>();
-        for (SettledRange range : ranges) {
+        int rangeCount = 0;
+        while (rangeCount < ranges.size() && spends.size() < MAX_RANGES_PER_WRITE) {
+            SettledRange range = ranges.get(rangeCount++);
             if (!primary.hasRecentlyWritten(range.spendId())) {
                 spends.add(new SpendRecord(
                         range.spendId(),
@@ -200,7 +209,8 @@ final class PartitionFollower {
         context.table().prefetchLocks(spends);
         spends.forEach(spend -> context.table().addSpend(spend, timeSeconds));
         context.recordCounter().add(spends.size());
-        primary.writeWithoutVote(spends, onReplicated);
+        List<SettledRange> remaining = ranges.subList(rangeCount, ranges.size());
+        primary.writeWithoutVote(spends, remaining.isEmpty() ? onReplicated : () -> addRanges(remaining, onReplicated));
     }
 
     private static LockKey getLockKey(SettledRange range) {

@@ -78,7 +78,7 @@ public final class SpendFollower {
     /** Returns the committees for which {@code primary} must not vote now, because it is catching up after an outage. */
     public IntPredicate getSuspendedCommittees(ShardPrimary primary) {
         boolean isCatchingUp =
-                followersByPrimary.getOrDefault(primary, List.of()).stream().anyMatch(PartitionFollower::isCatchingUp);
+                followersByPrimary.getOrDefault(primary, List.of()).stream().anyMatch(PartitionFollower::suspendsVotes);
         return committeeId -> isCatchingUp && !unfollowedCommitteeIds.contains(committeeId);
     }
 

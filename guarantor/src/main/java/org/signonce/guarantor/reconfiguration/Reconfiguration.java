@@ -108,10 +108,7 @@ final class Reconfiguration {
         beginSeal();
         planCopies(map, MemberMethods.SEAL, copies -> {
             attempt.beginStep(ReconfigurationProgress.Step.COPY);
-            Attempt.runAll(
-                    copies,
-                    (copy, done) -> copy.complete(attempt, 1, done),
-                    () -> install(map, plan.parents()));
+            Attempt.runAll(copies, (copy, done) -> copy.complete(attempt, 1, done), () -> install(map, plan.parents()));
         });
     }
 

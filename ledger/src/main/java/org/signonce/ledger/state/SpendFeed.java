@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.LockTerms;
@@ -23,10 +26,10 @@ import org.signonce.protocol.crypto.Hash;
  */
 public final class SpendFeed {
     /** 40 MiB, and 26 s of a partition that settles 20,000 spends a second. */
-    private static final int MAX_RANGES = 1 << 19;
+    static final int MAX_RANGES = 1 << 19;
 
     private static final int CHUNK_RANGES = 1 << 12;
-    private static final int MAX_SCANNED_RANGES = 1 << 15;
+    private static final int MAX_SCANNED_RANGES = 1 << 16;
 
     private static final int PARTITION_KEY = 0;
     private static final int LOCK_ID = 1;
@@ -65,8 +68,8 @@ public final class SpendFeed {
         }
     }
 
-    private final OpenBatch batch;
-    private final RegistryReplica registry;
+    private final LongSupplier openHeight;
+    private final IntFunction<@Nullable Committee> committees;
     private final NavigableMap<SpendFeedPosition, Chunk> chunks = new TreeMap<>();
 
     private SpendFeedPosition start = SpendFeedPosition.START;
@@ -74,8 +77,12 @@ public final class SpendFeed {
     private int rangeCount;
 
     SpendFeed(OpenBatch batch, RegistryReplica registry) {
-        this.batch = batch;
-        this.registry = registry;
+        this(batch::getHeight, committeeId -> registry.getCommitteesById().get(committeeId));
+    }
+
+    SpendFeed(LongSupplier openHeight, IntFunction<@Nullable Committee> committees) {
+        this.openHeight = openHeight;
+        this.committees = committees;
     }
 
     /** Returns the earliest position from which the feed is complete. */
@@ -84,9 +91,9 @@ public final class SpendFeed {
     }
 
     public SpendFeedPosition getEnd() {
-        return lastChunk.start.height() == batch.getHeight()
+        return lastChunk.start.height() == openHeight.getAsLong()
                 ? lastChunk.getPosition(lastChunk.rangeCount)
-                : new SpendFeedPosition(batch.getHeight(), 0);
+                : new SpendFeedPosition(openHeight.getAsLong(), 0);
     }
 
     /**
@@ -116,11 +123,11 @@ public final class SpendFeed {
 
     /** Records that {@code spend} has consumed {@code coins} of a lock with {@code terms}. */
     void add(Spend spend, Input coins, LockTerms terms) {
-        Committee committee = registry.getCommitteesById().get(terms.committeeId());
+        Committee committee = committees.apply(terms.committeeId());
         if (committee == null || !SpendFeedMethods.isFollowed(committee)) {
             return;
         }
-        if (lastChunk.start.height() != batch.getHeight() || lastChunk.rangeCount == CHUNK_RANGES) {
+        if (lastChunk.start.height() != openHeight.getAsLong() || lastChunk.rangeCount == CHUNK_RANGES) {
             addChunk();
         }
         int base = lastChunk.rangeCount++ * STRIDE;

@@ -61,7 +61,8 @@ final class CheatingSender {
             boolean isMarked = markedPayments.contains(payment);
             client.requestVotes(operator.getOperatorKey(), List.of(payment), TIMEOUT, outcomes -> {
                 if (isMarked && outcomes.getFirst() instanceof VoteOutcome.Voted) {
-                    throw operator.getSimulation().createFailure(GuarantorScenario.FORBIDDEN_VOTE + ": " + payment.id(), null);
+                    throw operator.getSimulation()
+                            .createFailure(GuarantorScenario.FORBIDDEN_VOTE + ": " + payment.id(), null);
                 }
             });
             return;

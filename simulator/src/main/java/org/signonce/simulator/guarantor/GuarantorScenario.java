@@ -22,7 +22,7 @@ import org.signonce.simulator.Counters;
 public final class GuarantorScenario {
     static final String FORBIDDEN_VOTE = "vote for a reversed spend or for settled coins";
 
-private static final Duration FAULT_PERIOD = Duration.ofSeconds(8);
+    private static final Duration FAULT_PERIOD = Duration.ofSeconds(8);
     private static final Duration FEED_DEADLINE = Duration.ofSeconds(3);
     private static final int MAX_RECOVERY_ATTEMPTS = 30;
     private static final ControllerConfig CONTROLLER_CONFIG =
@@ -85,8 +85,7 @@ private static final Duration FAULT_PERIOD = Duration.ofSeconds(8);
         List<Payment> forbiddenPayments = sender.createForbiddenPayments();
         int forbiddenVoteCount = sender.requestUntilAnswered(forbiddenPayments, MAX_RECOVERY_ATTEMPTS);
         if (forbiddenVoteCount > 0) {
-            throw simulation.createFailure(
-                    "%s: %d spends".formatted(FORBIDDEN_VOTE, forbiddenVoteCount), null);
+            throw simulation.createFailure("%s: %d spends".formatted(FORBIDDEN_VOTE, forbiddenVoteCount), null);
         }
         counters.add("forbidden_spends_refused", forbiddenPayments.size());
     }

@@ -66,7 +66,6 @@ public final class SimulatedOperator {
 
     private static final String ORGANIZATION = "operator";
     private static final int PORT = 7000;
-    private static final int FEED_PAGE_RANGES = 8;
 
     private record NodeProcess(Environment environment, GuarantorNode node, ShardMapStore store) {}
 
@@ -81,6 +80,8 @@ public final class SimulatedOperator {
     private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
     private final Map<String, NodeProcess> processes = new HashMap<>();
     private final List<SettledRange> settledRanges = new ArrayList<>();
+
+    private int feedPageRanges = 8;
 
     /**
      * Starts the nodes {@code n0}, {@code n1} and so on, whose shards have no members yet.
@@ -213,9 +214,13 @@ public final class SimulatedOperator {
         }
     }
 
+    public void setFeedPageRanges(int rangeCount) {
+        feedPageRanges = rangeCount;
+    }
+
     private SpendFeedPage readSpendFeed(SpendFeedQuery query) {
         int start = (int) Math.min(settledRanges.size(), query.cursor().next().index());
-        int end = Math.min(settledRanges.size(), start + FEED_PAGE_RANGES);
+        int end = Math.min(settledRanges.size(), start + feedPageRanges);
         return new SpendFeedPage(
                 List.of(0),
                 0,

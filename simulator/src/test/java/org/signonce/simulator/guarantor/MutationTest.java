@@ -1,12 +1,5 @@
 package org.signonce.simulator.guarantor;
 
-import org.signonce.guarantor.feed.FeedProgress;
-import org.signonce.protocol.api.guarantor.GuarantorMethods;
-import org.signonce.protocol.KeyRange;
-import org.signonce.guarantor.feed.ProgressExchange;
-import org.signonce.protocol.api.ledger.SpendFeedPosition;
-import org.signonce.protocol.api.guarantor.VoteRequest;
-import org.signonce.protocol.api.guarantor.VoteResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,12 +9,19 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.signonce.guarantor.feed.FeedProgress;
+import org.signonce.guarantor.feed.ProgressExchange;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.member.InstallRequest;
+import org.signonce.guarantor.member.LockPageResponse;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.member.MemberState;
-import org.signonce.guarantor.member.LockPageResponse;
 import org.signonce.guarantor.store.RangeSummary;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.simulated.SimulationFailure;
@@ -63,14 +63,19 @@ class MutationTest {
             voteHandlers.add(handler);
             return handler;
         });
-        return Decorators.wrapHandler(mutated, GuarantorMethods.MARK_REVERSED,
-                _ -> (caller, request, responder) -> voteHandlers.getFirst().handle(caller, request.voteRequest(), responder));
+        return Decorators.wrapHandler(
+                mutated,
+                GuarantorMethods.MARK_REVERSED,
+                _ -> (caller, request, responder) ->
+                        voteHandlers.getFirst().handle(caller, request.voteRequest(), responder));
     }
 
     /** A node believes that the first ranges of the feed are durable, whether or not a primary has read them. */
     private static Environment overstateFeedProgress(Environment environment) {
         List<FeedProgress> falseProgress = List.of(new FeedProgress(0, KeyRange.ALL, new SpendFeedPosition(0, 8), 0));
-        return Decorators.wrapHandler(environment, ProgressExchange.SHARE_PROGRESS,
+        return Decorators.wrapHandler(
+                environment,
+                ProgressExchange.SHARE_PROGRESS,
                 handler -> (caller, _, responder) -> handler.handle(caller, falseProgress, responder));
     }
 

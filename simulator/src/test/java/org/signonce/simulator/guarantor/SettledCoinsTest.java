@@ -84,6 +84,16 @@ class SettledCoinsTest {
     }
 
     @Test
+    void refusesTheCoinsThatAClaimConsumedAndStillVotesForTheWinner() {
+        Payment winner = settle(lock, 0, 10);
+        assertThat(submit(createPayment(lock, 5, 45))).isEqualTo(Outcome.CLAIMED);
+        simulation.runFor(DEADLINE);
+
+        assertRefusedByAll(createPayment(lock, 49, 1));
+        assertThat(requestVote(4, winner)).isInstanceOf(VoteOutcome.Voted.class);
+    }
+
+    @Test
     void followsACommitteeThatIsRegisteredLater() {
         Committee committee =
                 new Committee(1, directory.committees().getFirst().operators().reversed(), 3);
@@ -225,10 +235,14 @@ class SettledCoinsTest {
 
     private Payment settle(ProvenLock spentLock, long offset, long amount) {
         Payment payment = createPayment(spentLock, offset, amount);
+        assertThat(submit(payment)).isEqualTo(Outcome.SETTLED);
+        return payment;
+    }
+
+    private Outcome submit(Payment payment) {
         CallResult<List<Decision>> result =
                 simulation.await(callback -> ledger.submitCertificates(List.of(certify(payment, 3)), callback));
-        assertThat(result.getOrThrow().getFirst().outcome()).isEqualTo(Outcome.SETTLED);
-        return payment;
+        return result.getOrThrow().getFirst().outcome();
     }
 
     private List<Host> stopHosts(Predicate<Endpoint> condition) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.member.MemberMethods;
@@ -12,6 +13,7 @@ import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.SpendFeedPage;
 import org.signonce.runtime.Cancellable;
 
 /** One operator records the ledger's spends, whatever happens to its shards. */
@@ -34,6 +36,22 @@ class SpendFollowerTest extends OperatorFixture {
         settle(List.of(payment));
 
         assertRefused(RefusalCode.CONFLICT, List.of(payment, conflictingPayment));
+    }
+
+    @Test
+    void learnsAPageThatNeedsSeveralWrites() {
+        List<Payment> batch = LongStream.range(0, 2_500)
+                .mapToObj(index -> payments.createPayment(lock, 2 * index, 1))
+                .toList();
+        operator.setFeedPageRanges(SpendFeedPage.MAX_RANGES);
+
+        settle(batch);
+
+        assertRefused(
+                RefusalCode.CONFLICT,
+                LongStream.of(0, 1_023, 1_024, 2_499)
+                        .mapToObj(index -> payments.createPayment(lock, 2 * index, 1))
+                        .toList());
     }
 
     @Test

@@ -21,8 +21,8 @@ public record SpendFeedPage(
         SpendFeedCursor cursor,
         boolean hasMore)
         implements Encodable {
-    /** Bounds the delay that one page adds to a vote. */
-    public static final int MAX_RANGES = 1024;
+    /** Enough for 50,000 spends a second at a round trip of 100 ms. */
+    public static final int MAX_RANGES = 8192;
 
     public static SpendFeedPage readFrom(ByteReader reader) {
         return new SpendFeedPage(
