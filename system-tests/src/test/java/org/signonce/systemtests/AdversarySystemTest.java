@@ -1,7 +1,5 @@
 package org.signonce.systemtests;
 
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the benchmark's attacks against real processes, and has the history checker judge the answers. */
@@ -81,9 +81,11 @@ class AdversarySystemTest {
         assertThat(getCounter(report, "double_spends.gateway.accepted")).isPositive();
         assertThat(report.get("double_certificates").asLong()).isZero();
         assertThat(report.get("claimed_value").asLong()).isZero();
-        assertThat(getCounter(report, "misnamed_reversals.binary.wrong_payment_id")).isPositive();
+        assertThat(getCounter(report, "misnamed_reversals.binary.wrong_payment_id"))
+                .isPositive();
         assertThat(getCounter(report, "misnamed_reversals.http.status_402")).isPositive();
-        assertThat(getCounter(report, "misnamed_reversals.http_unnamed.status_409")).isPositive();
+        assertThat(getCounter(report, "misnamed_reversals.http_unnamed.status_409"))
+                .isPositive();
         assertThat(getCounter(report, "resubmissions.gateway.reversed")).isPositive();
     }
 
@@ -94,7 +96,8 @@ class AdversarySystemTest {
                 "coin_reuse": {"rate_per_second": 15, "burst_interval_millis": 12000}
                 """);
 
-        assertThat(getCounter(report, "history.settled_coin_submissions_before_conviction")).isGreaterThan(30);
+        assertThat(getCounter(report, "history.settled_coin_submissions_before_conviction"))
+                .isGreaterThan(30);
         assertThat(getCounter(report, "coin_reuse.gateway.conflict")).isPositive();
         assertThat(getCounter(report, "coin_reuse.gateway.accepted")).isZero();
     }
@@ -108,7 +111,9 @@ class AdversarySystemTest {
         assertThat(getCounter(report, "history.accepted_claims")).isPositive();
         assertThat(getCounter(report, "history.partial_payments")).isPositive();
         assertThat(getCounter(report, "history.accepted_unpaid_value")).isZero();
-        assertThat(report.get("unpaid_value").asLong()).as("the owners' claims exceed the bond").isPositive();
+        assertThat(report.get("unpaid_value").asLong())
+                .as("the owners' claims exceed the bond")
+                .isPositive();
     }
 
     private static void assertSecondCertificatesOnlyAtQuorumOverlap(JsonNode report, int equivocatorCount) {
@@ -124,8 +129,8 @@ class AdversarySystemTest {
      * With n + 1 operators, committee 0 lacks operator n, and committee 1 lacks operator n - 1. The callers put 2k - n
      * equivocators in the first, and one fewer in the second.
      */
-    private JsonNode runOnOverlappingCommittees(int committeeSize, int threshold, List<Integer> equivocators, String cheating)
-            throws IOException {
+    private JsonNode runOnOverlappingCommittees(
+            int committeeSize, int threshold, List<Integer> equivocators, String cheating) throws IOException {
         String committees = "\"operators\": %d, \"committee_size\": %d, \"threshold\": %d, \"committees\": 2,"
                 .formatted(committeeSize + 1, committeeSize, threshold);
         return runWorkload(committees, equivocators, cheating);
