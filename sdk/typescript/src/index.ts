@@ -9,6 +9,7 @@ export {
   type LockStatus,
   type Operation,
   type SignedOperation,
+  type SpendDetails,
   signOperation,
 } from "./ledger.js";
 export { Network, type NetworkFile } from "./network.js";
@@ -20,4 +21,7 @@ export { type SubmitOptions, type TapOutcome, type TapRecord, Terminal, type Ter
 export { CallError, type Endpoint, type ErrorCode, type Method, TlsTransport, type Transport } from "./transport.js";
 export * from "./verifier.js";
 export { type Bundle, bundleCodec, type Certificate, certificateCodec, type Evidence, evidenceCodec } from "./votes.js";
-export { type Balance, type TransferOutcome, Wallet, WalletError, type WalletOptions } from "./wallet.js";
+export { type TransferOutcome, Wallet, type WalletOptions } from "./wallet.js";
+export type { Balance } from "./wallet-balance.js";
+export { WalletError } from "./wallet-error.js";
+export type { WaitingRange } from "./wallet-state.js";

@@ -1,8 +1,7 @@
 import { randomBytes } from "node:crypto";
 import {
+  bool,
   bytes,
-  type Codec,
-  count,
   empty,
   encode,
   enumeration,
@@ -10,7 +9,6 @@ import {
   list,
   optional,
   prefixed,
-  readRepeated,
   requireValid,
   string,
   struct,
@@ -32,12 +30,14 @@ import {
   lockTermsCodec,
   type Spend,
   spendCodec,
+  sumAmounts,
 } from "./objects.js";
 import { Deadline, retryUntil } from "./retry.js";
 import { CallError, type Endpoint, getOnlyElement, type Method, TlsTransport, type Transport } from "./transport.js";
 import { evidenceCodec } from "./votes.js";
 
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
+const MAX_QUERY_SPENDS = 64;
 const FIRST_REFUSAL_ID = 32;
 const EFFECTS = [
   "applied",
@@ -68,6 +68,7 @@ const REFUSALS = [
   "irreversible",
   "bond_frozen",
   "invalid_evidence",
+  "refund_id_reused",
 ] as const;
 
 export type LedgerOutcome = (typeof EFFECTS)[number] | (typeof REFUSALS)[number];
@@ -110,23 +111,55 @@ const operationBodyCodec = prefixed(
 export const signedOperationCodec = struct<SignedOperation>({ body: operationBodyCodec, signature: signatureCodec });
 const decisionCodec = struct<Decision>({ outcome: outcomeCodec, height: varint });
 
-/** An `IntervalSet` reduced to the end of its highest interval. */
-const spentEndCodec: Codec<bigint> = {
-  write(end, chunks) {
-    for (const value of end === 0n ? [0n] : [1n, 0n, end]) varint.write(value, chunks);
-  },
-  read: (reader) =>
-    readRepeated(varint, 2 * count.read(reader), reader).reduce((sum, difference) => sum + difference, 0n),
-};
+export type Interval = { start: bigint; end: bigint };
 
-const lockStatusCodec = struct({
-  lock: lockCodec,
-  proof: optional(lockProofCodec),
-  spentEnd: spentEndCodec,
-  state: enumeration(0, ["open", "reclaim_queued", "fully_spent", "reclaimed"]),
-  spentAmount: varint,
-});
+/** On the wire each bound is its distance from the previous one. */
+const intervalSetCodec = transform(
+  list(struct({ gap: varint, length: varint })),
+  (steps): readonly Interval[] => {
+    let end = 0n;
+    return steps.map(({ gap, length }) => {
+      end += gap + length;
+      return { start: end - length, end };
+    });
+  },
+  (intervals) =>
+    intervals.map(({ start, end }, index) => ({ gap: start - (intervals[index - 1]?.end ?? 0n), length: end - start })),
+);
+
+const lockStatusCodec = transform(
+  struct({
+    lock: lockCodec,
+    proof: optional(lockProofCodec),
+    spentRanges: intervalSetCodec,
+    state: enumeration(0, ["open", "reclaim_queued", "fully_spent", "reclaimed"]),
+    spentAmount: varint,
+  }),
+  (status) => ({ ...status, spentEnd: status.spentRanges.at(-1)?.end ?? 0n }),
+  (status) => status,
+);
 export type LockStatus = ReturnType<typeof lockStatusCodec.read>;
+
+const accountFields = { balance: varint, refundDebt: varint, reversalKey: optional(keyCodec) };
+const spendStatusFields = {
+  certificate: optional(decisionCodec),
+  reversal: optional(decisionCodec),
+  refundedAmount: varint,
+  confirmedHeight: varint,
+};
+const spendDetailsCodec = struct({
+  ...spendStatusFields,
+  lockPaidAmount: varint,
+  bondPaidAmount: varint,
+  outstandingAmount: varint,
+  isPriorityClaim: bool,
+  returnedAmount: varint,
+  refundReceived: varint,
+  refundInTransit: varint,
+  refundOwed: varint,
+  reservedUntilHeight: varint,
+});
+export type SpendDetails = ReturnType<typeof spendDetailsCodec.read>;
 
 const operatorRecordCodec = struct({
   key: keyCodec,
@@ -145,7 +178,7 @@ const METHODS = {
   getAccount: {
     id: 314,
     request: keyCodec,
-    response: struct({ balance: varint, refundDebt: varint, reversalKey: optional(keyCodec) }),
+    response: struct(accountFields),
   },
   getLock: { id: 315, request: hashCodec, response: lockStatusCodec },
   getOwnerLocks: {
@@ -153,18 +186,13 @@ const METHODS = {
     request: struct({ committeeId: committeeIdCodec, owner: keyCodec, firstLockId: optional(hashCodec) }),
     response: struct({ locks: list(lockStatusCodec), nextLockId: optional(hashCodec) }),
   },
-  getSpendStatuses: {
-    id: 318,
-    request: list(spendCodec),
-    response: list(
-      struct({
-        certificate: optional(decisionCodec),
-        reversal: optional(decisionCodec),
-        refundedAmount: varint,
-        confirmedHeight: varint,
-      }),
-    ),
+  getSpendStatuses: { id: 318, request: list(spendCodec), response: list(struct(spendStatusFields)) },
+  getAccountDetails: {
+    id: 327,
+    request: keyCodec,
+    response: struct({ ...accountFields, reservedAmount: varint, nextReleaseHeight: varint, creditedHeight: varint }),
   },
+  getSpendDetails: { id: 328, request: list(spendCodec), response: list(spendDetailsCodec) },
   getRegistry: {
     id: 320,
     request: empty,
@@ -176,6 +204,44 @@ const METHODS = {
     }),
   },
 };
+
+export type Registry = ReturnType<typeof METHODS.getRegistry.response.read>;
+export type OperatorRecord = Registry["operators"][number];
+type SpendStatus = ReturnType<typeof METHODS.getSpendStatuses.response.read>[number];
+
+export function sumIntervals(intervals: readonly Interval[]): bigint {
+  return intervals.reduce((sum, { start, end }) => sum + end - start, 0n);
+}
+
+export function splitIntoChunks<T>(items: readonly T[], chunkSize: number): T[][] {
+  const chunkCount = Math.ceil(items.length / chunkSize);
+  return Array.from({ length: chunkCount }, (_, index) => items.slice(index * chunkSize, (index + 1) * chunkSize));
+}
+
+/** The first release does not track the payment of refunds and claims, so both count as owed. */
+function convertSpendStatus(spend: Spend, status: SpendStatus): SpendDetails {
+  const getAmountFor = (...outcomes: (LedgerOutcome | undefined)[]) =>
+    outcomes.includes(status.certificate?.outcome) ? sumAmounts(spend.inputs) : 0n;
+  return {
+    ...status,
+    lockPaidAmount: getAmountFor("settled", "settled_to_account"),
+    bondPaidAmount: 0n,
+    outstandingAmount: status.reversal === undefined ? getAmountFor("claimed") : 0n,
+    isPriorityClaim: false,
+    returnedAmount: getAmountFor("returned"),
+    refundReceived: 0n,
+    refundInTransit: 0n,
+    refundOwed: status.refundedAmount,
+    reservedUntilHeight: 0n,
+  };
+}
+
+/** Calls `fallback` if the ledger runs a release that lacks the method of `call`. */
+function fallBack<R>(call: Promise<R>, fallback: () => Promise<R>): Promise<R> {
+  return call.catch((error) =>
+    error instanceof CallError && error.code === "UNKNOWN_METHOD" ? fallback() : Promise.reject(error),
+  );
+}
 
 export function computeOperationId(networkId: Hex, body: OperationBody): Hex {
   return computeHash(networkId, "ledger/operation", encode(operationBodyCodec, body));
@@ -228,6 +294,18 @@ export class Ledger {
     return this.#call(this.#network.getAccountPartition(account), METHODS.getAccount, account);
   }
 
+  /** Adds the reserved part of the balance, and the newest batch all of whose credits the balance includes. */
+  getAccountDetails(account: Hex) {
+    const { genesisTimeMillis, batchIntervalMillis } = this.#network;
+    return fallBack(
+      this.#call(this.#network.getAccountPartition(account), METHODS.getAccountDetails, account),
+      async () => {
+        const creditedHeight = ((await this.getTimeMillis()) - genesisTimeMillis) / batchIntervalMillis;
+        return { ...(await this.getAccount(account)), reservedAmount: 0n, nextReleaseHeight: 0n, creditedHeight };
+      },
+    );
+  }
+
   /** Returns `undefined` if the lock does not exist yet. */
   async getLock(terms: LockTerms, lockId: Hex): Promise<LockStatus | undefined> {
     try {
@@ -253,6 +331,25 @@ export class Ledger {
 
   async getSpendStatus(spend: Spend) {
     return getOnlyElement(await this.#call(this.#network.getOwnerPartition(spend), METHODS.getSpendStatuses, [spend]));
+  }
+
+  /** Returns, for each spend, its status and where its value is. */
+  async getSpendDetails(spends: readonly Spend[]): Promise<SpendDetails[]> {
+    const partitions = spends.map((spend) => this.#network.getOwnerPartition(spend));
+    const details: SpendDetails[] = [];
+    for (const partition of new Set(partitions)) {
+      const indexes = [...partitions.keys()].filter((index) => partitions[index] === partition);
+      for (const chunk of splitIntoChunks(indexes, MAX_QUERY_SPENDS)) {
+        const request = chunk.map((index) => spends[index] as Spend);
+        const answers = await fallBack(this.#call(partition, METHODS.getSpendDetails, request), async () =>
+          (await this.#call(partition, METHODS.getSpendStatuses, request)).map((status, index) =>
+            convertSpendStatus(request[index] as Spend, status),
+          ),
+        );
+        for (const [position, index] of chunk.entries()) details[index] = answers[position] as SpendDetails;
+      }
+    }
+    return details;
   }
 
   /** Returns all committees, including those registered after genesis, and evidence against each convicted operator. */

@@ -17,6 +17,7 @@ export type NetworkFile = {
     lock_lifetime_millis: number;
   };
   organizations: { name: string; ca_certificate: string }[];
+  operators?: { key: Hex; seed_endpoints: string[] }[];
   committees: readonly Committee[];
   ledger_partitions: { primary: string }[];
   gateway_groups: { members: string[] }[];
@@ -29,15 +30,27 @@ export function computeKeyHash(networkId: Hex, key: Hex): bigint {
   return BigInt(`0x${computeHash(networkId, "partition", key).slice(0, 8)}`);
 }
 
+/** Returns the server of `organization` at `host:port`, or `undefined` if `address` is malformed. */
+export function parseAddress(
+  { organization, caCertificate }: Pick<Endpoint, "organization" | "caCertificate">,
+  address: string,
+): Endpoint | undefined {
+  const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
+  return host === undefined || Number(port) > 65_535
+    ? undefined
+    : { organization, host, port: Number(port), caCertificate };
+}
+
 function parseEndpoint(file: NetworkFile, text: string): Endpoint {
-  const [, organization, host, port] = /^([^@]+)@\[?(.+?)\]?:(\d+)$/.exec(text) ?? [];
-  requireValid(organization !== undefined && host !== undefined, `endpoint "${text}" is not organization@host:port`);
+  const [, organization = "", address = ""] = /^([^@]+)@(.+)$/.exec(text) ?? [];
+  const endpoint = parseAddress({ organization, caCertificate: "" }, address);
+  requireValid(endpoint !== undefined, `endpoint "${text}" is not organization@host:port`);
   const caCertificate = file.organizations.find(({ name }) => name === organization)?.ca_certificate;
   requireValid(
     caCertificate !== undefined && caCertificate !== "",
     `organization "${organization}" has no ca_certificate`,
   );
-  return { organization, host, port: Number(port), caCertificate };
+  return { ...endpoint, caCertificate };
 }
 
 /** A network's public parameters, and the routing to its nodes. */
@@ -46,6 +59,8 @@ export class Network implements TrustAnchors {
   readonly ledgerKey: Hex;
   /** The genesis committees. `Ledger.getRegistry` also returns later ones. */
   readonly committees: readonly Committee[];
+  /** The genesis operators, and the nodes that serve their routing tables. */
+  readonly operators: readonly { key: Hex; seeds: readonly Endpoint[] }[];
   readonly genesisTimeMillis: bigint;
   readonly batchIntervalMillis: bigint;
   readonly confirmationDepth: bigint;
@@ -62,6 +77,10 @@ export class Network implements TrustAnchors {
     this.networkId = parameters.network_id;
     this.ledgerKey = parameters.ledger_key;
     this.committees = file.committees;
+    this.operators = (file.operators ?? []).map(({ key, seed_endpoints }) => ({
+      key,
+      seeds: seed_endpoints.map((seed) => parseEndpoint(file, seed)),
+    }));
     this.genesisTimeMillis = BigInt(parameters.genesis_time_millis);
     this.batchIntervalMillis = BigInt(parameters.batch_interval_millis);
     this.confirmationDepth = BigInt(parameters.confirmation_depth);

@@ -98,7 +98,7 @@ export const lockProofCodec = prefixed(
 
 export const provenLockCodec = struct<ProvenLock>({ lock: lockCodec, proof: lockProofCodec });
 
-const inputCodec = constrain(
+export const inputCodec = constrain(
   struct<Input>({ lockId: hashCodec, offset: varint, amount: amountCodec }),
   ({ offset, amount }) => offset + amount < VARINT_LIMIT,
   "an input's offset + amount must be below 2^63",

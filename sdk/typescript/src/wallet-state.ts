@@ -1,32 +1,66 @@
-import { bytes, type Codec, encode, enumeration, type Hex, optional, struct, varint } from "./codec.js";
-import { type SignedOperation, signedOperationCodec } from "./ledger.js";
+import {
+  bytes,
+  type Codec,
+  decode,
+  encode,
+  enumeration,
+  type Hex,
+  list,
+  optional,
+  prefixed,
+  struct,
+  transform,
+  varint,
+} from "./codec.js";
+import { type Interval, type SignedOperation, signedOperationCodec, splitIntoChunks } from "./ledger.js";
 import {
   type Input,
+  inputCodec,
   type Lock,
   type LockProof,
   lockCodec,
   lockProofCodec,
   MAX_INPUT_COUNT,
+  type Payment,
   type ProvenLock,
+  paymentCodec,
+  type Spend,
   sumAmounts,
 } from "./objects.js";
 import type { Change, Store } from "./store.js";
 
+const SUMMARY_KEY = "account";
+const WAITING_REASONS = ["no_quorum", "held_by_operators", "completing_reversal", "conflict"] as const;
+
 /** Every coin below `nextOffset` may be signed already. */
 export type LockRecord = { lock: Lock; proof: LockProof | undefined; nextOffset: bigint };
+export type LockProgress = {
+  settledRanges: readonly Interval[];
+  /** The unspent coins in `settledRanges`, whose lowest gaps the ledger merges when there are too many. */
+  hiddenAmount: bigint;
+  /** Every coin below this offset was signed at least one recovery delay ago, by this device or another. */
+  overdueOffset: bigint;
+  /** The lock's `nextOffset` at `observedAtMillis`, which is the next `overdueOffset`. */
+  observedOffset: bigint;
+  observedAtMillis: bigint;
+};
 /**
- * The wallet repeats a `transfer` itself. It leaves a `tap` to the terminal, and spends the ranges of a `recovering` tap to
- * its own account. A `resolved` payment is kept only to answer a repeated invoice.
+ * The wallet repeats a `transfer` itself. It does not submit a `tap`, which is also the state of a transfer that it has
+ * given up. A `resolved` payment is kept only to answer a repeated invoice. Only the first release writes `recovering`.
  */
 export type PaymentRecord = {
-  paymentBytes: Uint8Array;
+  payment: Payment;
   signedAtMillis: bigint;
   state: "resolved" | "transfer" | "tap" | "recovering";
 };
+/** Signed coins that did not settle in time, and that the last synchronization could not recover. */
+export type WaitingRange = { range: Input; reason: (typeof WAITING_REASONS)[number] };
+/** `incoming` is what the ledger has decided to credit to the account, and `available` does not include yet. */
+type Summary = { available: bigint; reserved: bigint; incoming: bigint; waitingRanges: readonly WaitingRange[] };
 export type Selection = { input: Input; provenLock: ProvenLock };
 
 /** A map in memory whose mutators return the change that makes them durable. */
-class Table<T> {
+export class Table<T> {
   private constructor(
     readonly prefix: string,
     readonly codec: Codec<T>,
@@ -43,33 +77,115 @@ class Table<T> {
     return change;
   }
 
+  /** Like `set`, with no change if the entry has this value already. */
+  update(key: string, value: T): Change[] {
+    const previous = this.entries.get(key);
+    const isEqual = previous !== undefined && !Buffer.compare(encode(this.codec, previous), encode(this.codec, value));
+    return isEqual ? [] : [this.set(key, value)];
+  }
+
   delete(key: string): Change {
     this.entries.delete(key);
     return { key: this.prefix + key };
   }
 }
 
-export type WalletState = {
-  /** By lock ID. */
-  locks: Table<LockRecord>;
-  /** By the hash of the invoice, or the nonce of the transfer. */
-  payments: Table<PaymentRecord>;
-  /** Funding operations without a receipt, by the ID of their lock. */
-  fundings: Table<SignedOperation>;
-};
+const lockRecordCodec = struct<LockRecord>({ lock: lockCodec, proof: optional(lockProofCodec), nextOffset: varint });
+const lockProgressCodec = struct<LockProgress>({
+  settledRanges: list(struct({ start: varint, end: varint })),
+  hiddenAmount: varint,
+  overdueOffset: varint,
+  observedOffset: varint,
+  observedAtMillis: varint,
+});
+const paymentRecordCodec = struct<PaymentRecord>({
+  payment: transform(
+    bytes,
+    (wire) => decode(paymentCodec, wire),
+    (payment) => encode(paymentCodec, payment),
+  ),
+  signedAtMillis: varint,
+  state: enumeration(0, ["resolved", "transfer", "tap", "recovering"]),
+});
+const summaryCodec = struct<Summary>({
+  available: varint,
+  reserved: varint,
+  incoming: varint,
+  waitingRanges: list(struct<WaitingRange>({ range: inputCodec, reason: enumeration(0, WAITING_REASONS) })),
+});
 
-export async function loadWalletState(store: Store): Promise<WalletState> {
-  const lockRecordCodec = struct<LockRecord>({ lock: lockCodec, proof: optional(lockProofCodec), nextOffset: varint });
-  const paymentRecordCodec = struct<PaymentRecord>({
-    paymentBytes: bytes,
-    signedAtMillis: varint,
-    state: enumeration(0, ["resolved", "transfer", "tap", "recovering"]),
-  });
-  return {
-    locks: await Table.load(store, "lock/", lockRecordCodec),
-    payments: await Table.load(store, "payment/", paymentRecordCodec),
-    fundings: await Table.load(store, "funding/", signedOperationCodec),
-  };
+export class WalletState {
+  private constructor(
+    readonly store: Store,
+    /** By lock ID. */
+    readonly locks: Table<LockRecord>,
+    /** By lock ID. */
+    readonly progress: Table<LockProgress>,
+    /** By the hash of the invoice, or the nonce of the transfer. */
+    readonly payments: Table<PaymentRecord>,
+    /** Funding operations without a receipt, by the ID of their lock. */
+    readonly fundings: Table<SignedOperation>,
+    private readonly summaries: Table<Summary>,
+  ) {}
+
+  static async load(store: Store): Promise<WalletState> {
+    return new WalletState(
+      store,
+      await Table.load(store, "lock/", lockRecordCodec),
+      await Table.load(store, "progress/", prefixed(1, lockProgressCodec)),
+      await Table.load(store, "payment/", paymentRecordCodec),
+      await Table.load(store, "funding/", signedOperationCodec),
+      await Table.load(store, "balance/", prefixed(1, summaryCodec)),
+    );
+  }
+
+  /** Writes any number of changes atomically: the writes of one turn share a commit. */
+  async write(changes: readonly Change[]): Promise<void> {
+    await Promise.all(splitIntoChunks(changes, 10_000).map((chunk) => this.store.write(...chunk)));
+  }
+
+  getProgress(lockId: Hex): LockProgress {
+    const initial = { hiddenAmount: 0n, overdueOffset: 0n, observedOffset: 0n, observedAtMillis: 0n };
+    return this.progress.entries.get(lockId) ?? { settledRanges: [], ...initial };
+  }
+
+  getSummary(): Summary {
+    return this.summaries.entries.get(SUMMARY_KEY) ?? { available: 0n, reserved: 0n, incoming: 0n, waitingRanges: [] };
+  }
+
+  updateSummary(fields: Partial<Summary>): Change[] {
+    return this.summaries.update(SUMMARY_KEY, { ...this.getSummary(), ...fields });
+  }
+
+  /** Stops submitting a transfer. A recovery spend is forgotten, because the next probe derives it again. */
+  abandonTransfer(key: string): Change[] {
+    const record = this.payments.entries.get(key);
+    if (record?.state !== "transfer") return [];
+    const isRecovery = getSpend(record).payee.kind === "account";
+    return [isRecovery ? this.payments.delete(key) : this.payments.set(key, { ...record, state: "tap" })];
+  }
+}
+
+export function getMinimum(first: bigint, second: bigint): bigint {
+  if (first < second) return first;
+  return second;
+}
+
+export function getMaximum(first: bigint, second: bigint): bigint {
+  return -getMinimum(-first, -second);
+}
+
+export function getSpend({ payment }: PaymentRecord): Spend {
+  return payment.signedSpend.spend;
+}
+
+export function paysOwner({ payee, owner }: Spend): boolean {
+  return (payee.kind === "account" ? payee.account : payee.terms.owner) === owner;
+}
+
+/** Returns the inputs of `spend` whose locks are not closed. */
+export function listHeldInputs({ locks }: WalletState, spend: Spend): Input[] {
+  return spend.inputs.filter(({ lockId }) => locks.entries.has(lockId));
 }
 
 /** Returns the unsigned remainder of each proven lock whose fallback time is after `minFallbackTimeMillis`. */
@@ -110,4 +226,29 @@ export function selectInputs(ranges: readonly Selection[], amount: bigint): Sele
     if (selections !== undefined) return selections.sort((a, b) => (a.input.lockId < b.input.lockId ? -1 : 1));
   }
   return undefined;
+}
+
+/**
+ * Returns the inputs of the spends that move funds out of the committees for which `shouldMove` holds. Moving coins cannot
+ * pay, so a step leaves at most half of the funds pending.
+ */
+export function planMoveStep(
+  state: WalletState,
+  minFallbackTimeMillis: bigint,
+  pendingAmount: bigint,
+  shouldMove: (committeeId: number) => boolean,
+): Selection[][] {
+  const ranges = listSpendableRanges(state.locks.entries, minFallbackTimeMillis);
+  const getCommitteeId = (range: Selection) => range.provenLock.lock.terms.committeeId;
+  let budget = (sumAmounts(ranges.map(({ input }) => input)) - pendingAmount + 1n) / 2n;
+  const moves: Selection[][] = [];
+  for (const committeeId of [...new Set(ranges.map(getCommitteeId))].filter(shouldMove)) {
+    const committeeRanges = ranges.filter((range) => getCommitteeId(range) === committeeId);
+    for (const chunk of splitIntoChunks(committeeRanges, MAX_INPUT_COUNT)) {
+      const amount = getMinimum(sumAmounts(chunk.map(({ input }) => input)), budget);
+      if (amount > 0n) moves.push(selectInputs(chunk, amount) as Selection[]);
+      budget -= amount;
+    }
+  }
+  return moves;
 }

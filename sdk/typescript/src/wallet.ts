@@ -1,20 +1,21 @@
 import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { decode, encode, type Hex, varint } from "./codec.js";
+import { encode, type Hex, varint } from "./codec.js";
 import { computeHash, generateHex, SigningKey } from "./crypto.js";
 import { GatewayClient, type GatewayOptions, type Refused } from "./gateway.js";
+import { GuarantorClient } from "./guarantor.js";
 import {
   computeOperationId,
   Ledger,
   type LedgerOptions,
   type LedgerOutcome,
-  type LockStatus,
   type SignedOperation,
   signOperation,
 } from "./ledger.js";
-import { computeKeyHash, type Network } from "./network.js";
+import type { Network } from "./network.js";
 import {
   amountCodec,
+  type Committee,
   computeLockId,
   computeSpendId,
   type Invoice,
@@ -23,49 +24,36 @@ import {
   type Payee,
   type Payment,
   type PaymentId,
-  paymentCodec,
+  type ProvenLock,
   type Spend,
   sumAmounts,
 } from "./objects.js";
 import { isRetryable } from "./refusals.js";
 import { Deadline, retryUntil } from "./retry.js";
-import { Store } from "./store.js";
-import { TlsTransport } from "./transport.js";
-import { verifyEvidence, verifyLockProof } from "./verifier.js";
+import { type Change, Store } from "./store.js";
+import { CallError, TlsTransport } from "./transport.js";
+import { type Balance, computeBalance, sumUnspentCoins } from "./wallet-balance.js";
+import { Committees } from "./wallet-committees.js";
+import { WalletError } from "./wallet-error.js";
+import { computeInvoiceDigest, PaidInvoices } from "./wallet-invoices.js";
+import { RangeRecovery } from "./wallet-recovery.js";
+import { Refresh } from "./wallet-refresh.js";
 import {
+  getMaximum,
+  getSpend,
   listSpendableRanges,
-  loadWalletState,
-  type PaymentRecord,
+  planMoveStep,
+  type Selection,
   selectInputs,
-  type WalletState,
+  WalletState,
 } from "./wallet-state.js";
 
 const KEY_FILE_NAME = "owner.key";
-const PAYMENT_RETENTION_MILLIS = 24n * 3_600_000n;
-const MIN_RECOVERY_DELAY_MILLIS = 10_000n;
+const COMPLETION_TIMEOUT_MILLIS = 3_000;
 const TRANSFER_TIMEOUT_MILLIS = 10_000;
 
 export type WalletOptions = LedgerOptions & GatewayOptions;
 export type TransferOutcome = { spendId: Hex } & ({ kind: "accepted" } | { kind: "pending" } | Refused);
-export type Balance = {
-  /** Can be paid now. */
-  spendable: bigint;
-  /** In locks that are not confirmed yet. */
-  pending: bigint;
-  /** In locks that are too close to their fallback time to pay. */
-  awaitingReclaim: bigint;
-};
-
-export class WalletError extends Error {
-  override readonly name = "WalletError";
-
-  constructor(
-    readonly code: LedgerOutcome,
-    message: string,
-  ) {
-    super(`${code}: ${message}`);
-  }
-}
 
 /** Holds one owner's locks. Any methods may run concurrently; a range is durable as used before its signature is released. */
 export class Wallet {
@@ -74,7 +62,9 @@ export class Wallet {
   readonly #key: SigningKey;
   readonly #store: Store;
   readonly #state: WalletState;
+  readonly #invoices: PaidInvoices;
   readonly #gateways: GatewayClient;
+  readonly #guarantors: GuarantorClient;
   /** `synchronize` skips these transfers, because a refusal is final only if nobody else has sent the spend. */
   readonly #sendingRecordKeys = new Set<string>();
   #lastLedgerTask: Promise<unknown> = Promise.resolve();
@@ -82,8 +72,8 @@ export class Wallet {
   private constructor(
     readonly network: Network,
     key: SigningKey,
-    store: Store,
     state: WalletState,
+    invoices: PaidInvoices,
     options: WalletOptions,
   ) {
     const transport = options.transport ?? new TlsTransport();
@@ -91,7 +81,9 @@ export class Wallet {
     this.ledger = new Ledger(network, { ...options, transport });
     this.#gateways = new GatewayClient(network, transport, options);
     this.#key = key;
-    this.#store = store;
+    this.#guarantors = new GuarantorClient(network, transport);
+    this.#store = state.store;
+    this.#invoices = invoices;
     this.#state = state;
   }
 
@@ -114,25 +106,36 @@ export class Wallet {
       `format 1, wallet ${key.publicKey} on network ${network.networkId}`,
       isNew,
     );
-    return new Wallet(network, key, store, await loadWalletState(store), options);
+    const wallet = new Wallet(network, key, await WalletState.load(store), await PaidInvoices.load(store), options);
+    await wallet.#state.write(wallet.#upgradeRecords());
+    return wallet;
   }
 
   /** Reads no network. */
   getBalance(): Balance {
-    const balance = { spendable: 0n, pending: 0n, awaitingReclaim: 0n };
-    const minFallbackTimeMillis = this.#computeMinFallbackTime();
-    for (const { lock, proof, nextOffset } of this.#state.locks.entries.values()) {
-      const usableField = proof === undefined ? "pending" : "spendable";
-      balance[lock.terms.fallbackTimeMillis > minFallbackTimeMillis ? usableField : "awaitingReclaim"] +=
-        lock.amount - nextOffset;
-    }
-    return balance;
+    return computeBalance(this.#state, this.#computeMinFallbackTime());
   }
 
-  /** Signs the next ranges, without the network. The same invoice gets the same bytes, also after a restart. */
+  /**
+   * Signs the next ranges, without the network. The same invoice gets the same bytes for at least 24 hours, also after a
+   * restart. Later, or with another amount, its payment ID is refused with `payment_id_reused`.
+   */
   async pay(invoice: Invoice): Promise<Payment> {
+    const { payee, amount, paymentId } = invoice;
     const recordKey = computeHash(this.network.networkId, "wallet/invoice", encode(invoiceCodec, invoice));
-    return this.#signPayment(recordKey, { kind: "account", account: invoice.payee }, invoice.amount, invoice.paymentId);
+    let payment = this.#state.payments.entries.get(recordKey)?.payment;
+    if (payment === undefined) {
+      const digest = computeInvoiceDigest(this.network.networkId, this.publicKey, payee, paymentId);
+      if (this.#invoices.has(digest)) {
+        const name = `paymentId=${paymentId.terminalId}-${paymentId.nonce} of payee=${payee}`;
+        throw new WalletError("payment_id_reused", `${name} is already paid; a new payment needs a new invoice`);
+      }
+      payment = this.#createPayment(this.#selectInputs(amount), { kind: "account", account: payee }, { ...paymentId });
+      await this.#state.write([...this.#trackPayment(recordKey, payment, "tap"), ...this.#invoices.add(digest)]);
+    } else {
+      await this.#store.write();
+    }
+    return structuredClone(payment);
   }
 
   /**
@@ -141,7 +144,7 @@ export class Wallet {
    */
   async fund(amount: bigint): Promise<Hex> {
     const { networkId } = this.network;
-    const terms = await this.#chooseTerms(this.publicKey);
+    const terms = await this.#chooseTerms(this.publicKey, () => false);
     const funding = signOperation(networkId, this.#key, { kind: "fund", locks: [{ terms, amount }] });
     const fundingId = computeHash(
       networkId,
@@ -176,17 +179,11 @@ export class Wallet {
    */
   async send(recipient: Hex, amount: bigint): Promise<TransferOutcome> {
     encode(amountCodec, amount);
-    const terms = await this.#chooseTerms(recipient);
-    const nonce = generateHex(16);
-    this.#sendingRecordKeys.add(nonce);
-    try {
-      const payment = await this.#signPayment(nonce, { kind: "lock", terms }, amount, { terminalId: 0n, nonce });
-      const outcome = await this.#submitTransfer(payment);
-      if (outcome.kind === "refused") await this.#store.write(this.#state.payments.delete(nonce));
-      return outcome;
-    } finally {
-      this.#sendingRecordKeys.delete(nonce);
-    }
+    const terms = await this.#chooseTerms(
+      recipient,
+      ({ id }) => this.#selectInputs(amount)[0]?.provenLock.lock.terms.committeeId === id,
+    );
+    return this.#sendTransfer(this.#selectInputs(amount), terms);
   }
 
   /** Queues the return of each lock's unspent coins to the account at its fallback time. The locks stay spendable. */
@@ -209,12 +206,18 @@ export class Wallet {
     });
   }
 
-  /** Repeats pending fundings and transfers, refreshes the locks, and recovers the ranges of taps that no gateway saw. */
+  /**
+   * Reads the ledger, repeats pending fundings and transfers, recovers the coins of failed taps and conflicts, and moves
+   * funds out of a retired or compromised committee.
+   */
   synchronize(): Promise<Balance> {
     return this.#runLedgerTask(async () => {
       for (const [lockId, funding] of [...this.#state.fundings.entries]) await this.#submitFunding(lockId, funding);
-      await this.#refreshLocks();
-      await this.#resolvePayments();
+      const committees = new Committees(await this.ledger.getRegistry(), this.#guarantors);
+      const context = [this.network, this.ledger, committees, this.#state, this.publicKey] as const;
+      await new Refresh(...context).run();
+      await this.#recoverRanges(new RangeRecovery(...context));
+      await this.#leaveCommittees(committees);
       return this.getBalance();
     });
   }
@@ -237,71 +240,95 @@ export class Wallet {
     return BigInt(Date.now()) + this.network.acceptMarginMillis + 3n * this.network.batchIntervalMillis;
   }
 
-  /** Nothing is awaited between the selection of the ranges and their reservation, so concurrent calls cannot overlap. */
-  async #signPayment(recordKey: string, payee: Payee, amount: bigint, paymentId: PaymentId): Promise<Payment> {
-    const { locks, payments } = this.#state;
-    const earlierRecord = payments.entries.get(recordKey);
-    if (earlierRecord !== undefined) {
-      await this.#store.write();
-      return decode(paymentCodec, earlierRecord.paymentBytes);
-    }
-    const selections = selectInputs(listSpendableRanges(locks.entries, this.#computeMinFallbackTime()), amount);
-    const committeeId = selections?.[0]?.provenLock.lock.terms.committeeId;
-    if (selections === undefined || committeeId === undefined) {
-      const { spendable } = this.getBalance();
-      throw new WalletError(
-        "insufficient_funds",
-        `no 8 locks of one committee cover amount=${amount}; spendable=${spendable}`,
-      );
-    }
-    const spend = {
-      owner: this.publicKey,
-      committeeId,
-      inputs: selections.map(({ input }) => input),
-      payee,
-      paymentId,
-    };
-    const signedSpend = this.#signSpend(spend);
-    const paymentBytes = encode(paymentCodec, { signedSpend, locks: selections.map(({ provenLock }) => provenLock) });
-    await this.#store.write(
-      ...selections.map(({ input, provenLock }) =>
-        locks.set(input.lockId, { ...provenLock, nextOffset: input.offset + input.amount }),
-      ),
-      payments.set(recordKey, {
-        paymentBytes,
-        signedAtMillis: BigInt(Date.now()),
-        state: payee.kind === "lock" ? "transfer" : "tap",
-      }),
-    );
-    return decode(paymentCodec, paymentBytes);
+  /** The first release stored no invoice digests, and derived the recovery spend of a `recovering` tap from the tap. */
+  #upgradeRecords(): Change[] {
+    const { payments } = this.#state;
+    return [...payments.entries].flatMap(([key, record]) => {
+      const spend = getSpend(record);
+      if (record.state === "transfer" || spend.payee.kind === "lock") return [];
+      const digest = computeInvoiceDigest(this.network.networkId, spend.owner, spend.payee.account, spend.paymentId);
+      const changes = this.#invoices.has(digest) ? [] : this.#invoices.add(digest);
+      if (record.state !== "recovering") return changes;
+      const paymentId = { terminalId: 0n, nonce: spend.paymentId.nonce };
+      const signedSpend = this.#signSpend({ ...spend, payee: { kind: "account", account: spend.owner }, paymentId });
+      return [
+        ...changes,
+        payments.set(key, { ...record, state: "tap" }),
+        ...this.#trackPayment(`recovery/${key}`, { ...record.payment, signedSpend }, "transfer"),
+      ];
+    });
   }
 
-  /** Spreads owners over the active committees that have the fewest convicted operators. */
-  async #chooseTerms(owner: Hex): Promise<LockTerms> {
-    const [registry, timeMillis] = await Promise.all([this.ledger.getRegistry(), this.ledger.getTimeMillis()]);
-    const convicted = new Set(registry.convictions.map((evidence) => verifyEvidence(this.network, evidence)?.operator));
-    const active = registry.committees
-      .filter(({ id }) => !registry.retiredIds.includes(id))
-      .map(({ id, operators }) => ({
-        id,
-        convictedCount: operators.filter((operator) => convicted.has(operator)).length,
-      }));
-    const best = active.filter(({ convictedCount }) => active.every((other) => convictedCount <= other.convictedCount));
-    const committee = best[Number(computeKeyHash(this.network.networkId, owner)) % best.length];
-    if (committee === undefined) throw new WalletError("unknown_committee", "every committee is retired");
-    return { owner, committeeId: committee.id, fallbackTimeMillis: timeMillis + this.network.lockLifetimeMillis };
+  /** Nothing may be awaited between this and `#trackPayment`, so that concurrent calls cannot overlap. */
+  #selectInputs(amount: bigint): Selection[] {
+    const ranges = listSpendableRanges(this.#state.locks.entries, this.#computeMinFallbackTime());
+    const selections = selectInputs(ranges, amount);
+    if (selections !== undefined) return selections;
+    throw new WalletError(
+      "insufficient_funds",
+      `no 8 locks of one committee cover amount=${amount}; spendable=${this.getBalance().spendable}`,
+    );
+  }
+
+  #createPayment(selections: readonly Selection[], payee: Payee, paymentId: PaymentId): Payment {
+    const locks = selections.map(({ provenLock }) => provenLock);
+    const { committeeId } = (selections[0] as Selection).provenLock.lock.terms;
+    const inputs = selections.map(({ input }) => input);
+    return { signedSpend: this.#signSpend({ owner: this.publicKey, committeeId, inputs, payee, paymentId }), locks };
+  }
+
+  /** Moves each lock past the payment's range. The payment may be released once the changes are durable. */
+  #trackPayment(recordKey: string, payment: Payment, state: "tap" | "transfer"): Change[] {
+    const { locks, payments } = this.#state;
+    const offsetChanges = payment.signedSpend.spend.inputs.flatMap(({ lockId, offset, amount }) => {
+      const record = locks.entries.get(lockId);
+      const nextOffset = offset + amount;
+      return record !== undefined && record.nextOffset < nextOffset ? locks.set(lockId, { ...record, nextOffset }) : [];
+    });
+    return [...offsetChanges, payments.set(recordKey, { payment, signedAtMillis: BigInt(Date.now()), state })];
+  }
+
+  async #chooseTerms(owner: Hex, needsNoCheck: (committee: Committee) => boolean): Promise<LockTerms> {
+    const committees = new Committees(await this.ledger.getRegistry(), this.#guarantors);
+    const committee = await committees.findCommittee(owner, needsNoCheck);
+    if (committee === undefined) {
+      throw new WalletError("no_committee", "no committee that takes new locks answers with a quorum");
+    }
+    return this.#createTerms(owner, committee);
+  }
+
+  async #createTerms(owner: Hex, { id: committeeId }: Committee): Promise<LockTerms> {
+    const fallbackTimeMillis = (await this.ledger.getTimeMillis()) + this.network.lockLifetimeMillis;
+    return { owner, committeeId, fallbackTimeMillis };
   }
 
   async #submitFunding(lockId: Hex, funding: SignedOperation): Promise<LedgerOutcome> {
     const { outcome } = await this.ledger.submitOperation(funding);
-    await this.#store.write(
-      this.#state.fundings.delete(lockId),
-      ...(outcome === "applied" ? [] : [this.#state.locks.delete(lockId)]),
-    );
+    const state = this.#state;
+    const { available } = state.getSummary();
+    const amount = state.locks.entries.get(lockId)?.lock.amount ?? 0n;
+    await state.write([
+      state.fundings.delete(lockId),
+      ...(outcome === "applied"
+        ? state.updateSummary({ available: getMaximum(available - amount, 0n) })
+        : [state.locks.delete(lockId)]),
+    ]);
     return outcome;
   }
 
-  async #submitTransfer(payment: Payment): Promise<TransferOutcome> {
+  async #sendTransfer(selections: readonly Selection[], terms: LockTerms): Promise<TransferOutcome> {
+    const nonce = generateHex(16);
+    const payment = this.#createPayment(selections, { kind: "lock", terms }, { terminalId: 0n, nonce });
+    this.#sendingRecordKeys.add(nonce);
+    try {
+      await this.#state.write(this.#trackPayment(nonce, payment, "transfer"));
+      return await this.#submitTransfer(nonce, payment);
+    } finally {
+      this.#sendingRecordKeys.delete(nonce);
+    }
+  }
+
+  async #submitTransfer(recordKey: string, payment: Payment): Promise<TransferOutcome> {
     const { spend } = payment.signedSpend;
     const request = {
       credential: undefined,
@@ -312,87 +339,52 @@ export class Wallet {
     };
     const outcome = await this.#gateways.submitPayment(request, new Deadline(TRANSFER_TIMEOUT_MILLIS));
     const spendId = computeSpendId(this.network.networkId, spend);
-    if (outcome.kind === "refused" && !isRetryable(outcome.code)) return { spendId, ...outcome };
-    return { spendId, kind: outcome.kind === "accepted" ? "accepted" : "pending" };
+    if (outcome.kind !== "refused" || isRetryable(outcome.code)) {
+      return { spendId, kind: outcome.kind === "accepted" ? "accepted" : "pending" };
+    }
+    await this.#state.write(this.#state.abandonTransfer(recordKey));
+    return { spendId, ...outcome };
   }
 
-  async #refreshLocks(): Promise<void> {
-    const { committees } = await this.ledger.getRegistry();
-    const pages = await Promise.all(committees.map(({ id }) => this.ledger.getOwnerLocks(id, this.publicKey)));
-    const liveLockIds = new Set(await Promise.all(pages.flat().map((status) => this.#mergeLock(status))));
-    for (const [lockId, { lock }] of [...this.#state.locks.entries]) {
-      const status = liveLockIds.has(lockId) ? undefined : await this.ledger.getLock(lock.terms, lockId);
-      if (status !== undefined) await this.#mergeLock(status);
-    }
+  /** Sends the new recovery spends together with the pending transfers. The next call repeats what fails. */
+  async #recoverRanges(recovery: RangeRecovery): Promise<void> {
+    const state = this.#state;
+    const { recoveries, reversedPayments, waitingRanges } = await recovery.planActions(this.#computeMinFallbackTime());
+    const changes = recoveries.flatMap((spend) => {
+      const locks = spend.inputs.map(({ lockId }) => state.locks.entries.get(lockId) as ProvenLock);
+      return this.#trackPayment(spend.paymentId.nonce, { signedSpend: this.#signSpend(spend), locks }, "transfer");
+    });
+    const transfers = [...state.payments.entries].filter(
+      ([key, record]) =>
+        record.state === "transfer" &&
+        !this.#sendingRecordKeys.has(key) &&
+        sumUnspentCoins(state, getSpend(record)) === sumAmounts(getSpend(record).inputs),
+    );
+    await state.write([...changes, ...state.updateSummary({ waitingRanges })]);
+    // This rejects if the store has failed, in which case an earlier record may not be durable.
+    await this.#store.write();
+    await Promise.all([
+      ...transfers.map(([key, { payment }]) => this.#submitTransfer(key, payment)),
+      ...reversedPayments.map((payment) =>
+        this.#gateways.completeSpend(payment, new Deadline(COMPLETION_TIMEOUT_MILLIS)).catch((error) => {
+          if (!(error instanceof CallError)) throw error;
+        }),
+      ),
+    ]);
   }
 
-  async #mergeLock({ lock, proof, spentEnd, state }: LockStatus): Promise<Hex> {
-    const { locks } = this.#state;
-    const lockId = computeLockId(this.network.networkId, lock);
-    const record = locks.entries.get(lockId);
-    if (state === "fully_spent" || state === "reclaimed") {
-      await this.#store.write(locks.delete(lockId));
-    } else if (record?.proof === undefined || record.nextOffset < spentEnd) {
-      if (proof !== undefined && !verifyLockProof(this.network, lockId, proof)) {
-        throw new WalletError("lock_mismatch", `the ledger sent an invalid proof of lockId=${lockId}`);
-      }
-      const nextOffset = record !== undefined && record.nextOffset > spentEnd ? record.nextOffset : spentEnd;
-      await this.#store.write(locks.set(lockId, { lock, proof: proof ?? record?.proof, nextOffset }));
-    }
-    return lockId;
-  }
-
-  /** Follows each payment until the ledger has a spend of its ranges or one of its locks is closed, and deletes old records. */
-  async #resolvePayments(): Promise<void> {
-    const { payments } = this.#state;
-    const { confirmationDepth, batchIntervalMillis } = this.network;
-    for (const [recordKey, record] of [...payments.entries].filter(([key]) => !this.#sendingRecordKeys.has(key))) {
-      const ageMillis = BigInt(Date.now()) - record.signedAtMillis;
-      if (record.state === "resolved") {
-        if (ageMillis > PAYMENT_RETENTION_MILLIS) await this.#store.write(payments.delete(recordKey));
-      } else if (
-        record.state !== "tap" ||
-        (ageMillis >= MIN_RECOVERY_DELAY_MILLIS && ageMillis >= (confirmationDepth + 1n) * batchIntervalMillis)
-      ) {
-        await this.#resolvePayment(recordKey, record);
-      }
-    }
-  }
-
-  async #resolvePayment(recordKey: string, record: PaymentRecord): Promise<void> {
-    const { locks, payments } = this.#state;
-    const payment = decode(paymentCodec, record.paymentBytes);
-    const { spend } = payment.signedSpend;
-    const hasLiveLocks = spend.inputs.every(({ lockId }) => locks.entries.has(lockId));
-    const status = hasLiveLocks ? await this.ledger.getSpendStatus(spend) : undefined;
-    if (
-      status === undefined ||
-      status.certificate !== undefined ||
-      (record.state === "recovering" &&
-        (await this.ledger.getSpendStatus(createRecoverySpend(spend))).certificate !== undefined)
-    ) {
-      await this.#store.write(payments.set(recordKey, { ...record, state: "resolved" }));
-    } else if (record.state === "transfer") {
-      // This rejects if the store has failed, in which case the record may not be durable.
-      await this.#store.write();
-      await this.#submitTransfer(payment);
-    } else if (record.state === "recovering" || status.reversal === undefined) {
-      // A reversed tap is left to its gateway, because two spends of one range could split the votes.
-      await this.#store.write(payments.set(recordKey, { ...record, state: "recovering" }));
-      await this.#submitTransfer({ signedSpend: this.#signSpend(createRecoverySpend(spend)), locks: payment.locks });
-    }
+  async #leaveCommittees(committees: Committees): Promise<void> {
+    const planMoves = (target: Committee) =>
+      planMoveStep(this.#state, this.#computeMinFallbackTime(), this.getBalance().pending, (sourceId) =>
+        committees.shouldMove(committees.getCommittee(sourceId), target),
+      );
+    const target = await committees.findCommittee(this.publicKey, (committee) => planMoves(committee).length === 0);
+    if (target === undefined || planMoves(target).length === 0) return;
+    const terms = await this.#createTerms(this.publicKey, target);
+    await Promise.all(planMoves(target).map((selections) => this.#sendTransfer(selections, terms)));
   }
 
   #signSpend(spend: Spend): Payment["signedSpend"] {
     return { spend, signature: this.#key.sign(computeSpendId(this.network.networkId, spend)) };
   }
-}
-
-/** Returns the spend of the ranges of `spend` to their owner's account. It is deterministic, so it needs no record. */
-function createRecoverySpend(spend: Spend): Spend {
-  return {
-    ...spend,
-    payee: { kind: "account", account: spend.owner },
-    paymentId: { terminalId: 0n, nonce: spend.paymentId.nonce },
-  };
 }

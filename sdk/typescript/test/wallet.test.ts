@@ -1,93 +1,28 @@
 import assert from "node:assert/strict";
-import { cpSync, rmSync, statSync } from "node:fs";
+import { rmSync, statSync } from "node:fs";
 import { join } from "node:path";
-import { type TestContext, test } from "node:test";
-import { encode, type Hex, varint } from "../src/codec.js";
-import { computeHash, generateHex } from "../src/crypto.js";
+import { test } from "node:test";
+import { generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import type { LockStatus } from "../src/ledger.js";
-import {
-  batchHeaderCodec,
-  computeLockId,
-  type Input,
-  type Invoice,
-  type LockTerms,
-  type Spend,
-} from "../src/objects.js";
-import { CallError } from "../src/transport.js";
+import type { Input } from "../src/objects.js";
+import { Store } from "../src/store.js";
 import { verifyPayment } from "../src/verifier.js";
 import { Wallet } from "../src/wallet.js";
-import { createDirectory, MockTransport, NETWORK } from "./fixtures.js";
-import { ANCHORS, LEDGER_KEY } from "./vectors.js";
-
-const [SUBMIT_OPERATIONS, GET_TIME, GET_LOCK, GET_OWNER_LOCKS, GET_SPEND_STATUSES, GET_REGISTRY, SUBMIT_PAYMENTS] = [
-  301, 310, 315, 316, 318, 320, 400,
-];
-const { networkId } = ANCHORS;
-const UNKNOWN_SPEND = { refundedAmount: 0n, confirmedHeight: 0n };
-const DECISION = { outcome: "settled", height: 1n };
-
-function createLockStatus(owner: Hex, amount: bigint, terms: Partial<LockTerms> = {}): LockStatus {
-  const fallbackTimeMillis = NETWORK.genesisTimeMillis + NETWORK.lockLifetimeMillis;
-  const lock = { terms: { owner, committeeId: 0, fallbackTimeMillis, ...terms }, amount, fundingId: generateHex(32) };
-  const lockRoot = computeHash(networkId, "leaf", computeLockId(networkId, lock));
-  const header = { height: 1n, timeMillis: 1n, previousHash: networkId, lockRoot, contentRoot: networkId };
-  const headerHash = computeHash(networkId, "header", encode(batchHeaderCodec, header));
-  const signedHeader = {
-    header,
-    confirmed: true,
-    signature: LEDGER_KEY.sign(computeHash(networkId, "header/confirmed", headerHash)),
-  };
-  return {
-    lock,
-    proof: { path: { directions: 0n, siblings: [] }, signedHeader },
-    spentEnd: 0n,
-    state: "open",
-    spentAmount: 0n,
-  };
-}
-
-function createInvoice(amount: bigint): Invoice {
-  return { payee: ANCHORS.ledgerKey, amount, paymentId: { terminalId: 7n, nonce: generateHex(16) } };
-}
-
-function createReceipt(submission: Uint8Array, outcome: string, outcomeId: number) {
-  const submissionHash = computeHash(networkId, "ledger/submission", submission);
-  const signature = LEDGER_KEY.sign(
-    computeHash(networkId, "ledger/receipt", submissionHash, Uint8Array.of(1, outcomeId, 0)),
-  );
-  return { submissionHash, decisions: [{ outcome, height: 0n }], signature };
-}
-
-async function createWallet(context: TestContext, ...amounts: bigint[]) {
-  const statuses: LockStatus[] = [];
-  const transport = new MockTransport({
-    [GET_REGISTRY]: () => ({ committees: ANCHORS.committees, retiredIds: [], operators: [], convictions: [] }),
-    [GET_TIME]: (nonce: Hex) => ({
-      height: 0n,
-      signature: LEDGER_KEY.sign(computeHash(networkId, "ledger/time", nonce, encode(varint, 0n))),
-    }),
-    [GET_OWNER_LOCKS]: () => ({ locks: statuses.filter(({ state }) => state === "open") }),
-    [GET_LOCK]: (lockId: Hex) =>
-      statuses.find(({ lock }) => computeLockId(networkId, lock) === lockId) ??
-      Promise.reject(new CallError("NOT_FOUND", lockId)),
-    [GET_SPEND_STATUSES]: () => [UNKNOWN_SPEND],
-  });
-  const directory = createDirectory();
-  const wallet = await Wallet.create(NETWORK, directory, { transport, hedgeDelayMillis: 60_000 });
-  context.after(() => wallet.close());
-  statuses.push(...amounts.map((amount) => createLockStatus(wallet.publicKey, amount)));
-  await wallet.synchronize();
-  /** Opens a copy of the files, which is what a restart would find if the process were killed now. */
-  const openAfterCrash = async () => {
-    const copy = createDirectory();
-    cpSync(directory, copy, { recursive: true });
-    const restarted = await Wallet.open(NETWORK, copy, { transport });
-    context.after(() => restarted.close());
-    return restarted;
-  };
-  return { wallet, transport, statuses, directory, openAfterCrash };
-}
+import { MAX_DIGEST_COUNT, PaidInvoices } from "../src/wallet-invoices.js";
+import { createDirectory } from "./fixtures.js";
+import { ANCHORS } from "./vectors.js";
+import {
+  createInvoice,
+  createLockStatus,
+  createReceipt,
+  createWallet,
+  GET_ACCOUNT_DETAILS,
+  GET_SPEND_STATUSES,
+  NETWORK,
+  SUBMIT_OPERATIONS,
+  SUBMIT_PAYMENTS,
+} from "./wallet-fixtures.js";
 
 test("concurrent payments and synchronizations use each coin once", async (context) => {
   const { wallet } = await createWallet(context, 333n, 333n, 334n);
@@ -130,14 +65,15 @@ test("a payment takes at most 8 locks of one committee, none of them near its fa
       fallbackTimeMillis: NETWORK.genesisTimeMillis + NETWORK.acceptMarginMillis,
     }),
   );
-  assert.deepEqual(await wallet.synchronize(), { spendable: 240n, pending: 0n, awaitingReclaim: 500n });
+  const { spendable, pending, awaitingReclaim } = await wallet.synchronize();
+  assert.deepEqual([spendable, pending, awaitingReclaim], [240n, 0n, 500n]);
   await assert.rejects(wallet.pay(createInvoice(121n)), { code: "insufficient_funds" });
   assert.equal((await wallet.pay(createInvoice(120n))).locks.length, 8);
 });
 
 test("synchronize skips coins that the ledger has settled, drops closed locks and rejects an invalid proof", async (context) => {
   const { wallet, statuses } = await createWallet(context, 100n, 1_000n);
-  Object.assign(statuses[0] as LockStatus, { spentEnd: 30n });
+  Object.assign(statuses[0] as LockStatus, { spentRanges: [{ start: 0n, end: 30n }], spentAmount: 30n });
   Object.assign(statuses[1] as LockStatus, { state: "reclaimed" });
   assert.equal((await wallet.synchronize()).spendable, 70n);
 
@@ -204,46 +140,65 @@ test("a refusal by a second gateway leaves a transfer pending", async (context) 
   assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "pending");
 });
 
-test("an overdue tap that the ledger does not know is spent to the own account until that settles", async (context) => {
+test("a payment ID is paid once: with another amount, after pruning, and after a restart", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
   context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
-  transport.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "accepted" }];
-  const { inputs } = (await wallet.pay(createInvoice(280n))).signedSpend.spend;
-  await wallet.synchronize();
-  assert.equal(transport.getCalls(SUBMIT_PAYMENTS).length, 0);
+  const invoice = createInvoice(280n);
+  transport.submit(await wallet.pay(invoice));
+  await assert.rejects(wallet.pay({ ...invoice, amount: 281n }), { code: "payment_id_reused" });
 
-  context.mock.timers.tick(10_000);
+  context.mock.timers.tick(25 * 3_600_000);
   await wallet.synchronize();
-  transport.handlers[GET_SPEND_STATUSES] = () => [{ ...UNKNOWN_SPEND, reversal: DECISION }];
   const restarted = await openAfterCrash();
-  await restarted.synchronize();
-  transport.handlers[GET_SPEND_STATUSES] = ([{ paymentId }]: [Spend]) => [
-    { ...UNKNOWN_SPEND, certificate: paymentId.terminalId === 0n ? DECISION : undefined },
-  ];
-  await restarted.synchronize();
-
-  const [first, ...repetitions] = transport
-    .getCalls(SUBMIT_PAYMENTS)
-    .map(({ request }) => (request as [PaymentRequest])[0].payment);
-  assert.ok(first !== undefined && verifyPayment(ANCHORS, first).valid);
-  assert.deepEqual(first.signedSpend.spend.inputs, inputs);
-  assert.deepEqual(first.signedSpend.spend.payee, { kind: "account", account: wallet.publicKey });
-  assert.deepEqual(repetitions, [first]);
+  await assert.rejects(restarted.pay(invoice), { code: "payment_id_reused" });
+  assert.equal(restarted.getBalance().spendable, 720n);
+  await restarted.pay({ ...invoice, payee: restarted.publicKey });
 });
 
-for (const field of ["certificate", "reversal"]) {
-  test(`an overdue tap whose ${field} the ledger has is not spent again`, async (context) => {
-    const { wallet, transport } = await createWallet(context, 1_000n);
-    context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
-    transport.handlers[GET_SPEND_STATUSES] = () => [{ ...UNKNOWN_SPEND, [field]: DECISION }];
-    await wallet.pay(createInvoice(280n));
-    context.mock.timers.tick(10_000);
-    await wallet.synchronize();
+test("paid invoices stay known when their digests move into the filter", async (context) => {
+  const store = await Store.open(createDirectory(), "test", true);
+  context.after(() => store.close());
+  const invoices = await PaidInvoices.load(store);
+  const digests = Array.from({ length: MAX_DIGEST_COUNT + 10 }, () => generateHex(8));
+  await Promise.all(digests.map((digest) => store.write(...invoices.add(digest))));
+  const reloaded = await PaidInvoices.load(store);
 
-    assert.equal(transport.getCalls(GET_SPEND_STATUSES).length, 1);
-    assert.equal(transport.getCalls(SUBMIT_PAYMENTS).length, 0);
-  });
-}
+  assert.equal(reloaded.digests.entries.size, 9);
+  assert.ok(digests.every((digest) => reloaded.has(digest)));
+  assert.ok(!digests.some(() => reloaded.has(generateHex(8))));
+});
+
+test("reserved money of the account is not available", async (context) => {
+  const { wallet, transport } = await createWallet(context);
+  const details = { balance: 500n, refundDebt: 0n, reservedAmount: 200n, nextReleaseHeight: 9n, creditedHeight: 1n };
+  transport.handlers[GET_ACCOUNT_DETAILS] = () => details;
+  const { account, reserved } = await wallet.synchronize();
+  assert.deepEqual([account, reserved], [300n, 200n]);
+});
+
+test("funds go only to a committee that takes locks and answers with a quorum", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => createReceipt(submission, "applied", 1);
+  transport.retiredIds.push(0);
+  for (const operator of transport.operators.slice(7, 10)) operator.isDown = true;
+
+  await assert.rejects(wallet.fund(500n), { code: "no_committee" });
+  await assert.rejects(wallet.send(ANCHORS.ledgerKey, 500n), { code: "no_committee" });
+  assert.equal((await wallet.synchronize()).spendable, 1_000n);
+  transport.retiredIds.pop();
+  await wallet.fund(500n);
+});
+
+test("funds leave a retired committee, half at a time", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.retiredIds.push(0);
+  for (const expected of [500n, 500n, 1_000n]) {
+    const { spendable, pending } = await wallet.synchronize();
+    assert.deepEqual([spendable, pending], [expected, 1_000n - expected]);
+  }
+  assert.equal((await wallet.pay(createInvoice(1_000n))).signedSpend.spend.committeeId, 1);
+});
 
 test("the key file is private, is never replaced, and does not open without its state", async (context) => {
   const { wallet, directory } = await createWallet(context);

@@ -160,9 +160,9 @@ public final class WalletAgent {
         return reader.awaitNextBatch().thenCompose(_ -> refresh());
     }
 
-    /** Completes when every change so far is durable. */
+    /** Completes when every change so far is durable and sealed. Call it before closing. */
     public CompletableFuture<Void> awaitDurable() {
-        return store.awaitDurable();
+        return store.sealLog();
     }
 
     private List<Input> selectInputs(long amount) {

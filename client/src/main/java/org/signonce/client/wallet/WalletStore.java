@@ -12,6 +12,7 @@ import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.CorruptDataException;
+import org.signonce.runtime.storage.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
@@ -33,6 +34,7 @@ final class WalletStore {
     LedgerClock clock;
 
     private final Storage storage;
+    private final LogSeal seal;
     private final RecordLog log;
     private final InvoiceArchive archive;
     private byte[] savedState = new byte[0];
@@ -42,7 +44,8 @@ final class WalletStore {
 
     WalletStore(Environment environment, NetworkParameters parameters, PublicKey owner) {
         storage = environment.getStorage();
-        log = storage.listLogs().contains(LOG_NAME) ? storage.openLog(LOG_NAME) : storage.createLog(LOG_NAME);
+        seal = new LogSeal(environment, LOG_NAME);
+        log = seal.getLog();
         archive = storage.readSnapshot(ARCHIVE_NAME)
                 .map(bytes -> new ByteReader(parameters.networkId(), bytes).readFully(InvoiceArchive::readFrom))
                 .orElseGet(InvoiceArchive::new);
@@ -97,6 +100,7 @@ final class WalletStore {
             saveCheckpoint();
         } else {
             log.append(beginRecord(false).write(open).toByteArray());
+            seal.scheduleUpdate();
         }
     }
 
@@ -112,6 +116,7 @@ final class WalletStore {
             long position = log.append(
                     beginRecord(true).write(clock).writeRaw(encodedState).toByteArray());
             log.awaitDurable(() -> log.deleteBefore(position));
+            seal.scheduleUpdate();
         }
     }
 
@@ -119,6 +124,13 @@ final class WalletStore {
         CompletableFuture<Void> durable = new CompletableFuture<>();
         log.awaitDurable(() -> durable.complete(null));
         return durable;
+    }
+
+    /** Completes when the log is durable, and its next opening can tell if any of it is lost. */
+    CompletableFuture<Void> sealLog() {
+        CompletableFuture<Void> sealed = new CompletableFuture<>();
+        seal.update(() -> sealed.complete(null));
+        return sealed;
     }
 
     /** The archive is durable before a checkpoint omits its digests. */

@@ -22,6 +22,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.storage.CorruptDataException;
 
 /** Payments, transfers and top-ups of an honest wallet, through crashes and timeouts. */
 class WalletPaymentTest {
@@ -98,6 +99,21 @@ class WalletPaymentTest {
 
         assertThat(released).hasSizeBetween(20, 280);
         assertNoConflicts(released);
+    }
+
+    @Test
+    void doesNotOpenALogThatHasLostItsLastSpend() {
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.await(device.wallet.awaitDurable());
+        device.machine.losePower();
+        long position = device.machine.boot().getStorage().openLog("wallet").getEndPosition();
+        device.restartAfterPowerLoss();
+        device.payAccepted(100);
+        shop.await(device.wallet.awaitDurable());
+
+        device.machine.losePower();
+        device.machine.boot().getStorage().openLog("wallet").truncateFrom(position);
+        assertThatThrownBy(device::restartAfterPowerLoss).isInstanceOf(CorruptDataException.class);
     }
 
     @ParameterizedTest

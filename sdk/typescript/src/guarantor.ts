@@ -1,0 +1,95 @@
+import { bool, count, empty, type Hex, list, optional, string, struct, varint } from "./codec.js";
+import { hashCodec } from "./crypto.js";
+import type { OperatorRecord } from "./ledger.js";
+import { computeKeyHash, type Network, type Partitioned, parseAddress } from "./network.js";
+import { type Input, inputCodec } from "./objects.js";
+import { Deadline, retryUntil } from "./retry.js";
+import { CallError, type Endpoint, type Method, type Transport } from "./transport.js";
+
+export const MAX_QUERY_RANGES = 32;
+export const MAX_QUERY_LOCKS = 1024;
+const TIMEOUT_MILLIS = 3_000;
+const ATTEMPT_TIMEOUT_MILLIS = 1_500;
+
+/** `spendId` names the only spend that can get the operator's vote for `[start, end)`. Without it none can. */
+export type RecordedRange = { start: bigint; end: bigint; spendId: Hex | undefined };
+export type RecordPage = { records: readonly RecordedRange[]; hasMore: boolean };
+
+const GET_ROUTING_TABLE = {
+  id: 101,
+  request: empty,
+  response: struct({
+    version: varint,
+    addresses: list(string),
+    routes: list(struct({ startKey: varint, addressIndex: count })),
+  }),
+};
+const GET_OFFSETS = {
+  id: 102,
+  request: struct({ partitionKey: varint, items: list(hashCodec, MAX_QUERY_LOCKS) }),
+  response: list(varint),
+};
+const GET_RECORDS = {
+  id: 103,
+  request: struct({ partitionKey: varint, items: list(inputCodec, MAX_QUERY_RANGES) }),
+  response: list(
+    struct<RecordPage>({
+      records: list(struct<RecordedRange>({ start: varint, end: varint, spendId: optional(hashCodec) }), 1024),
+      hasMore: bool,
+    }),
+  ),
+};
+
+/** Asks guarantors read-only questions. Their answers are not signed, and prove nothing. */
+export class GuarantorClient {
+  readonly #seedsByOperator: Map<Hex, readonly Endpoint[]>;
+
+  constructor(
+    readonly network: Network,
+    readonly transport: Transport,
+  ) {
+    this.#seedsByOperator = new Map(network.operators.map(({ key, seeds }) => [key, seeds]));
+  }
+
+  /** Adds the operators that joined after genesis. One without a valid address counts as unreachable. */
+  addOperators(operators: readonly OperatorRecord[]): void {
+    for (const operator of operators.filter(({ key }) => !this.#seedsByOperator.has(key))) {
+      const seeds = operator.seedAddresses.flatMap((address) => parseAddress(operator, address) ?? []);
+      this.#seedsByOperator.set(operator.key, seeds);
+    }
+  }
+
+  getOffsets(operator: Hex, subject: Partitioned, lockIds: readonly Hex[]): Promise<readonly bigint[]> {
+    return this.#queryPrimary(operator, subject, GET_OFFSETS, lockIds);
+  }
+
+  /** Rejects with `UNKNOWN_METHOD` if the operator serves only `getOffsets`. */
+  getRecords(operator: Hex, subject: Partitioned, ranges: readonly Input[]): Promise<readonly RecordPage[]> {
+    return this.#queryPrimary(operator, subject, GET_RECORDS, ranges);
+  }
+
+  /** Each attempt takes the routing table from the next seed. Questions are rare, so the table is not cached. */
+  async #queryPrimary<Item, Answer>(
+    operator: Hex,
+    { committeeId, owner }: Partitioned,
+    method: Method<{ partitionKey: bigint; items: readonly Item[] }, readonly Answer[]>,
+    items: readonly Item[],
+  ): Promise<readonly Answer[]> {
+    const seeds = this.#seedsByOperator.get(operator) ?? [];
+    if (seeds.length === 0) throw new CallError("NOT_FOUND", `operator=${operator} has no known address`);
+    const partitionKey = (BigInt(committeeId) << 32n) + computeKeyHash(this.network.networkId, owner);
+    const deadline = new Deadline(TIMEOUT_MILLIS);
+    const getTimeoutMillis = () => Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS);
+    const answers = await retryUntil(`guarantor method ${method.id}`, deadline, async (attemptIndex) => {
+      const seed = seeds[attemptIndex % seeds.length] as Endpoint;
+      const { addresses, routes } = await this.transport.call(seed, GET_ROUTING_TABLE, undefined, getTimeoutMillis());
+      const route = routes.findLast(({ startKey }) => startKey <= partitionKey);
+      const primary = parseAddress(seed, addresses[route?.addressIndex ?? -1] ?? "");
+      return primary && this.transport.call(primary, method, { partitionKey, items }, getTimeoutMillis());
+    });
+    if (answers.length !== items.length) {
+      throw new CallError("MALFORMED", `expected ${items.length} answers, got ${answers.length}`);
+    }
+    return answers;
+  }
+}

@@ -1,0 +1,115 @@
+import type { Hex } from "./codec.js";
+import { type Input, type Spend, sumAmounts } from "./objects.js";
+import {
+  getMaximum,
+  getMinimum,
+  getSpend,
+  listHeldInputs,
+  paysOwner,
+  type WaitingRange,
+  type WalletState,
+} from "./wallet-state.js";
+
+/** As of the last synchronization. Each coin is in exactly one amount. */
+export type Balance = {
+  /** Can be paid now. */
+  spendable: bigint;
+  /** On its way into a lock or back to the account. */
+  pending: bigint;
+  /** Signed, but not yet seen on the ledger. It either reaches its payee or returns. */
+  unsettled: bigint;
+  /** Locked and not spendable. A reclaim returns it to the account at the lock's fallback time. */
+  awaitingReclaim: bigint;
+  /** The ledger account's available balance, from which locks are funded. */
+  account: bigint;
+  /** Payments to the account that their terminals may still reverse. */
+  reserved: bigint;
+  /** Why overdue coins of `unsettled` and `awaitingReclaim` have not returned. */
+  waitingRanges: WaitingRange[];
+};
+
+/** A growing set of coins, which assigns each coin to the first range that contains it. It starts with the settled ones. */
+export class CoinSet {
+  /** For each lock, sorted and disjoint intervals. */
+  readonly #intervalsByLock = new Map<Hex, { start: bigint; end: bigint }[]>();
+
+  constructor(state: WalletState, lockIds: Iterable<Hex> = state.locks.entries.keys()) {
+    for (const lockId of lockIds) {
+      const { settledRanges } = state.getProgress(lockId);
+      for (const { start, end } of settledRanges) this.add([{ lockId, offset: start, amount: end - start }]);
+    }
+  }
+
+  /** Adds `ranges` and returns their parts that were not in the set. */
+  add(ranges: readonly Input[]): Input[] {
+    return ranges.filter(({ amount }) => amount > 0n).flatMap((range) => this.#addRange(range));
+  }
+
+  #addRange({ lockId, offset, amount }: Input): Input[] {
+    const intervals = this.#intervalsByLock.get(lockId) ?? [];
+    this.#intervalsByLock.set(lockId, intervals);
+    const rangeEnd = offset + amount;
+    const firstIndex = intervals.findLastIndex(({ end }) => end < offset) + 1;
+    const overlapped = intervals.slice(firstIndex).filter(({ start }) => start <= rangeEnd);
+    const added: Input[] = [];
+    let position = offset;
+    for (const { start, end } of [...overlapped, { start: rangeEnd, end: rangeEnd }]) {
+      if (position < start) added.push({ lockId, offset: position, amount: start - position });
+      position = getMaximum(end, position);
+    }
+    const firstStart = overlapped[0]?.start ?? offset;
+    intervals.splice(firstIndex, overlapped.length, {
+      start: getMinimum(firstStart, offset),
+      end: position,
+    });
+    return added;
+  }
+}
+
+/** Returns how many coins of `spend` are neither settled nor in a closed lock. */
+export function sumUnspentCoins(state: WalletState, spend: Spend): bigint {
+  const inputs = listHeldInputs(state, spend);
+  const lockIds = inputs.map(({ lockId }) => lockId);
+  return sumAmounts(new CoinSet(state, lockIds).add(inputs));
+}
+
+/** A lock can pay while its fallback time is after `minFallbackTimeMillis`. */
+export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint): Balance {
+  const { available, reserved, incoming, waitingRanges } = state.getSummary();
+  const fundedLocks = [...state.fundings.entries.keys()].flatMap((id) => state.locks.entries.get(id)?.lock ?? []);
+  const account = available - sumAmounts(fundedLocks);
+  const balance: Balance = {
+    spendable: 0n,
+    pending: incoming,
+    unsettled: 0n,
+    awaitingReclaim: 0n,
+    account: getMaximum(account, 0n),
+    reserved,
+    waitingRanges: [],
+  };
+  const counted = new CoinSet(state);
+  const countSpends = (recordState: "transfer" | "tap", ownField: "pending" | undefined) => {
+    for (const record of state.payments.entries.values()) {
+      const spend = getSpend(record);
+      const field = paysOwner(spend) ? ownField : "unsettled";
+      if (record.state === recordState && field !== undefined) {
+        balance[field] += sumAmounts(counted.add(listHeldInputs(state, spend)));
+      }
+    }
+  };
+  countSpends("transfer", "pending");
+  for (const { range, reason } of waitingRanges.filter(({ range }) => state.locks.entries.has(range.lockId))) {
+    const ranges = counted.add([range]);
+    balance.waitingRanges.push(...ranges.map((part) => ({ range: part, reason })));
+    balance[reason === "conflict" ? "awaitingReclaim" : "unsettled"] += sumAmounts(ranges);
+  }
+  countSpends("tap", undefined);
+  for (const [lockId, { lock, proof, nextOffset }] of state.locks.entries) {
+    const isUsable = lock.terms.fallbackTimeMillis > minFallbackTimeMillis;
+    const untracked = counted.add([{ lockId, offset: 0n, amount: nextOffset }]);
+    balance[isUsable ? "unsettled" : "awaitingReclaim"] += sumAmounts(untracked);
+    balance[isUsable ? (proof === undefined ? "pending" : "spendable") : "awaitingReclaim"] += lock.amount - nextOffset;
+    balance.awaitingReclaim += state.getProgress(lockId).hiddenAmount;
+  }
+  return balance;
+}

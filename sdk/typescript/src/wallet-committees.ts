@@ -1,0 +1,152 @@
+import { type Hex, VARINT_LIMIT } from "./codec.js";
+import { type GuarantorClient, MAX_QUERY_LOCKS, MAX_QUERY_RANGES } from "./guarantor.js";
+import { type Registry, splitIntoChunks } from "./ledger.js";
+import { computeKeyHash, type Partitioned } from "./network.js";
+import type { Committee, Input } from "./objects.js";
+import { CallError } from "./transport.js";
+import { verifyEvidence } from "./verifier.js";
+import type { Answer, Probe } from "./wallet-probe.js";
+
+/** How long the other members may take once k have answered. */
+const GRACE_PERIOD_MILLIS = 1_000;
+const SILENT: Answer = { records: [], known: { start: 0n, end: 0n } };
+
+/** The committees of one registry: which are fit to guard funds, and what their unconvicted members answer. */
+export class Committees {
+  readonly #convicted: Set<Hex | undefined>;
+
+  constructor(
+    readonly registry: Registry,
+    readonly guarantors: GuarantorClient,
+  ) {
+    guarantors.addOperators(registry.operators);
+    this.#convicted = new Set(
+      registry.convictions.map((evidence) => verifyEvidence(guarantors.network, evidence)?.operator),
+    );
+  }
+
+  getCommittee(committeeId: number): Committee {
+    const committee = this.registry.committees.find(({ id }) => id === committeeId);
+    if (committee === undefined) throw new CallError("UNAVAILABLE", `the registry lacks committeeId=${committeeId}`);
+    return committee;
+  }
+
+  /**
+   * Returns the best committee that takes new locks and answers with a quorum. It prefers few convictions, and spreads
+   * owners evenly among equals. `needsNoCheck` is true for one that gets no lock, or only one that its own quorum certifies.
+   */
+  async findCommittee(owner: Hex, needsNoCheck: (committee: Committee) => boolean): Promise<Committee | undefined> {
+    const computeRank = (committee: Committee) =>
+      (this.#isCompromised(committee) ? 1_000 : 0) + this.#countConvictions(committee);
+    const open = this.registry.committees.filter(
+      (committee) => !this.registry.retiredIds.includes(committee.id) && this.#canCertify(committee),
+    );
+    const keyHash = Number(computeKeyHash(this.guarantors.network.networkId, owner));
+    for (const rank of [...new Set(open.map(computeRank))].sort((a, b) => a - b)) {
+      const equals = open.filter((committee) => computeRank(committee) === rank);
+      for (const committee of [...equals.splice(keyHash % equals.length), ...equals]) {
+        if (needsNoCheck(committee) || (await this.#checkQuorum(committee, owner))) return committee;
+      }
+    }
+    return undefined;
+  }
+
+  /** A few convictions in a wide committee are no reason to move, since all of its wallets would do so at once. */
+  shouldMove(source: Committee, target: Committee): boolean {
+    const isBetter = !this.#isCompromised(target) || this.#countConvictions(target) < this.#countConvictions(source);
+    const isRetired = this.registry.retiredIds.includes(source.id);
+    return this.#canCertify(source) && (isRetired || (this.#isCompromised(source) && isBetter));
+  }
+
+  /**
+   * Returns how far each lock is signed, or 0 without a quorum. It takes the (2k - n)-th highest answer, which fewer liars
+   * cannot raise; but at least the second-highest, and no lower one than leaves k members clear of the coins above it.
+   */
+  async fetchOffsets(committee: Committee, owner: Hex, lockIds: readonly Hex[]): Promise<bigint[]> {
+    const { id: committeeId, threshold, operators } = committee;
+    const rank = Math.min(Math.max(2, 2 * threshold - operators.length), operators.length - threshold + 1);
+    const fetchChunk = async (chunk: readonly Hex[]) => {
+      const results = await this.#askMembers(committee, GRACE_PERIOD_MILLIS, (operator) =>
+        this.guarantors.getOffsets(operator, { committeeId, owner }, chunk),
+      );
+      const reports = results.filter((offsets) => offsets !== undefined);
+      return chunk.map((_, index) => {
+        const offsets = reports.map((report) => report[index] as bigint).sort((a, b) => Number(b - a));
+        return offsets.length >= threshold ? (offsets[rank - 1] as bigint) : 0n;
+      });
+    };
+    return (await Promise.all(splitIntoChunks(lockIds, MAX_QUERY_LOCKS).map(fetchChunk))).flat();
+  }
+
+  /** Returns one probe for each of `ranges`. */
+  async probeRanges(committee: Committee, owner: Hex, ranges: readonly Input[]): Promise<Probe[]> {
+    const probeChunk = async (chunk: readonly Input[]) => {
+      const results = await this.#askMembers(committee, GRACE_PERIOD_MILLIS, (operator) =>
+        this.#askRecords(operator, { committeeId: committee.id, owner }, chunk),
+      );
+      return chunk.map((range, index) => ({
+        committee,
+        range,
+        answers: results.map((answers) => answers?.[index] ?? SILENT),
+      }));
+    };
+    return (await Promise.all(splitIntoChunks(ranges, MAX_QUERY_RANGES).map(probeChunk))).flat();
+  }
+
+  /** An operator of the first release reports only offsets, which show that a range is clear if it lies above. */
+  async #askRecords(operator: Hex, subject: Partitioned, ranges: readonly Input[]): Promise<Answer[]> {
+    try {
+      return (await this.guarantors.getRecords(operator, subject, ranges)).map(({ records, hasMore }) => ({
+        records,
+        known: { start: 0n, end: hasMore ? (records.at(-1)?.end ?? 0n) : VARINT_LIMIT },
+      }));
+    } catch (error) {
+      if (!(error instanceof CallError && error.code === "UNKNOWN_METHOD")) throw error;
+      const lockIds = ranges.map(({ lockId }) => lockId);
+      const offsets = await this.guarantors.getOffsets(operator, subject, lockIds);
+      return offsets.map((start) => ({ records: [], known: { start, end: VARINT_LIMIT } }));
+    }
+  }
+
+  async #checkQuorum(committee: Committee, owner: Hex): Promise<boolean> {
+    const results = await this.#askMembers(committee, 0, (operator) =>
+      this.guarantors.getOffsets(operator, { committeeId: committee.id, owner }, []),
+    );
+    return results.filter((result) => result !== undefined).length >= committee.threshold;
+  }
+
+  /** Resolves when every member has answered or failed, or `gracePeriodMillis` after k have answered. */
+  async #askMembers<R>(committee: Committee, gracePeriodMillis: number, ask: (operator: Hex) => Promise<R>) {
+    const operators = committee.operators.filter((operator) => !this.#convicted.has(operator));
+    const results: (R | undefined)[] = operators.map(() => undefined);
+    let timer: NodeJS.Timeout | undefined;
+    let answerCount = 0;
+    await new Promise((resolve, reject) => {
+      const askMember = async (operator: Hex, index: number) => {
+        try {
+          results[index] = await ask(operator);
+          if (++answerCount === committee.threshold) timer = setTimeout(resolve, gracePeriodMillis);
+        } catch (error) {
+          if (!(error instanceof CallError)) throw error;
+        }
+      };
+      Promise.all(operators.map(askMember)).then(resolve, reject);
+    }).finally(() => clearTimeout(timer));
+    return [...results];
+  }
+
+  #countConvictions({ operators }: Committee): number {
+    return operators.filter((operator) => this.#convicted.has(operator)).length;
+  }
+
+  #canCertify(committee: Committee): boolean {
+    return committee.operators.length - this.#countConvictions(committee) >= committee.threshold;
+  }
+
+  /** Returns whether one more conviction would reach 2k - n, or leave fewer than k members that can vote. */
+  #isCompromised(committee: Committee): boolean {
+    const { threshold, operators } = committee;
+    const limit = Math.min(2 * threshold - operators.length - 1, operators.length - threshold);
+    return this.#countConvictions(committee) >= Math.max(1, limit);
+  }
+}

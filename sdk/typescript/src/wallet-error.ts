@@ -1,0 +1,13 @@
+import type { LedgerOutcome } from "./ledger.js";
+
+/** A wallet operation that was refused and moved no value. */
+export class WalletError extends Error {
+  override readonly name = "WalletError";
+
+  constructor(
+    readonly code: LedgerOutcome | "payment_id_reused" | "no_committee",
+    message: string,
+  ) {
+    super(`${code}: ${message}`);
+  }
+}

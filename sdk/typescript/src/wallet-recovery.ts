@@ -1,0 +1,113 @@
+import { encode, type Hex } from "./codec.js";
+import { computeHash } from "./crypto.js";
+import type { Ledger } from "./ledger.js";
+import type { Network } from "./network.js";
+import { computeSpendId, type Input, inputCodec, type Payment, type Spend, sumAmounts } from "./objects.js";
+import { CoinSet } from "./wallet-balance.js";
+import type { Committees } from "./wallet-committees.js";
+import { assumeSingleSpend, canCertify, type Probe, planRecovery } from "./wallet-probe.js";
+import { isOverdue } from "./wallet-refresh.js";
+import { getSpend, listHeldInputs, type WaitingRange, type WalletState } from "./wallet-state.js";
+
+/** The overdue coins of one payment or, without `payment`, those of a lock that another device has signed. */
+type Candidate = { committeeId: number; payment: Payment | undefined; ranges: Input[]; probes: Probe[] };
+export type RecoveryActions = { recoveries: Spend[]; reversedPayments: Payment[]; waitingRanges: WaitingRange[] };
+
+/** Depends only on the owner and `range`, so retries and other devices never sign competing recovery spends. */
+export function deriveRecoverySpend(networkId: Hex, owner: Hex, committeeId: number, range: Input): Spend {
+  const nonce = computeHash(networkId, "wallet/recovery", encode(inputCodec, range)).slice(0, 32);
+  const payee = { kind: "account", account: owner } as const;
+  return { owner, committeeId, inputs: [range], payee, paymentId: { terminalId: 0n, nonce } };
+}
+
+/**
+ * Decides how the coins return that were signed and have not settled in time. A reversed spend is completed, and other
+ * coins are spent to the owner if k operators are clear of them. Two spends of one range could split the votes and strand
+ * it, so everything else waits.
+ */
+export class RangeRecovery {
+  constructor(
+    readonly network: Network,
+    readonly ledger: Ledger,
+    readonly committees: Committees,
+    readonly state: WalletState,
+    readonly owner: Hex,
+  ) {}
+
+  /** The ledger is asked after the operators, which leaves a late reversal the least time to race a recovery spend. */
+  async planActions(minFallbackTimeMillis: bigint): Promise<RecoveryActions> {
+    const isSpendable = (lockId: Hex) => {
+      const record = this.state.locks.entries.get(lockId);
+      return record?.proof !== undefined && record.lock.terms.fallbackTimeMillis > minFallbackTimeMillis;
+    };
+    const candidates = this.#listCandidates(isSpendable);
+    await this.#probeCandidates(candidates);
+    const spends = candidates.flatMap(({ payment }) => payment?.signedSpend.spend ?? []);
+    const details = await this.ledger.getSpendDetails(spends);
+    const reversedSpends = new Set(spends.filter((_, index) => details[index]?.reversal !== undefined));
+
+    const actions: RecoveryActions = { recoveries: [], reversedPayments: [], waitingRanges: [] };
+    for (const candidate of candidates) {
+      for (const probe of this.#completeOrRefine(candidate, reversedSpends, actions)) {
+        if (isSpendable(probe.range.lockId)) this.#recoverRange(probe, actions);
+      }
+    }
+    return actions;
+  }
+
+  #listCandidates(isSpendable: (lockId: Hex) => boolean): Candidate[] {
+    const { state } = this;
+    const assigned = new CoinSet(state);
+    const overduePayments: Payment[] = [];
+    for (const record of state.payments.entries.values()) {
+      if (record.state === "tap" && isOverdue(this.network, record.signedAtMillis))
+        overduePayments.push(record.payment);
+      else if (record.state !== "resolved") assigned.add(getSpend(record).inputs);
+    }
+    const candidates: Candidate[] = overduePayments.map((payment) => {
+      const { spend } = payment.signedSpend;
+      return {
+        committeeId: spend.committeeId,
+        payment,
+        ranges: assigned.add(listHeldInputs(state, spend)),
+        probes: [],
+      };
+    });
+    for (const [lockId, { lock }] of [...state.locks.entries].filter(([lockId]) => isSpendable(lockId))) {
+      const ranges = assigned.add([{ lockId, offset: 0n, amount: state.getProgress(lockId).overdueOffset }]);
+      candidates.push({ committeeId: lock.terms.committeeId, payment: undefined, ranges, probes: [] });
+    }
+    return candidates.filter(({ ranges }) => ranges.length > 0);
+  }
+
+  async #probeCandidates(candidates: readonly Candidate[]): Promise<void> {
+    for (const id of new Set(candidates.map(({ committeeId }) => committeeId))) {
+      const group = candidates.filter(({ committeeId }) => committeeId === id);
+      const ranges = group.flatMap((candidate) => candidate.ranges);
+      const probes = await this.committees.probeRanges(this.committees.getCommittee(id), this.owner, ranges);
+      for (const candidate of group) candidate.probes = probes.splice(0, candidate.ranges.length);
+    }
+  }
+
+  /** Returns the probes of the ranges that no completion returns. */
+  #completeOrRefine({ payment, ranges, probes }: Candidate, reversedSpends: Set<Spend>, actions: RecoveryActions) {
+    if (payment === undefined) return probes;
+    const { spend } = payment.signedSpend;
+    const spendId = computeSpendId(this.network.networkId, spend);
+    const canSettle = sumAmounts(ranges) === sumAmounts(spend.inputs) && canCertify(probes, spendId);
+    if (!canSettle || !reversedSpends.has(spend)) {
+      return probes.map((probe) => assumeSingleSpend(probe, spendId, canSettle));
+    }
+    actions.reversedPayments.push(payment);
+    actions.waitingRanges.push(...ranges.map((range) => ({ range, reason: "completing_reversal" as const })));
+    return [];
+  }
+
+  #recoverRange(probe: Probe, actions: RecoveryActions): void {
+    const { networkId } = this.network;
+    const deriveSpend = (range: Input) => deriveRecoverySpend(networkId, this.owner, probe.committee.id, range);
+    const { recoveries, waitingRanges } = planRecovery(probe, (range) => computeSpendId(networkId, deriveSpend(range)));
+    actions.recoveries.push(...recoveries.map(deriveSpend));
+    actions.waitingRanges.push(...waitingRanges);
+  }
+}

@@ -1,0 +1,188 @@
+import type { Hex } from "./codec.js";
+import { type Ledger, type LedgerOutcome, type LockStatus, type SpendDetails, sumIntervals } from "./ledger.js";
+import type { Network } from "./network.js";
+import { computeLockId, computeSpendId, type Spend, sumAmounts } from "./objects.js";
+import type { Change } from "./store.js";
+import { verifyLockProof } from "./verifier.js";
+import { sumUnspentCoins } from "./wallet-balance.js";
+import type { Committees } from "./wallet-committees.js";
+import { WalletError } from "./wallet-error.js";
+import { getMaximum, getMinimum, getSpend, listHeldInputs, paysOwner, type WalletState } from "./wallet-state.js";
+
+const PAYMENT_RETENTION_MILLIS = 24n * 3_600_000n;
+const MIN_RECOVERY_DELAY_MILLIS = 10_000n;
+const CONSUMING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "returned"];
+
+/** Returns whether a terminal and its gateway have had time to settle what was signed at `signedAtMillis`. */
+export function isOverdue({ confirmationDepth, batchIntervalMillis }: Network, signedAtMillis: bigint): boolean {
+  const ageMillis = BigInt(Date.now()) - signedAtMillis;
+  return ageMillis >= MIN_RECOVERY_DELAY_MILLIS && ageMillis >= (confirmationDepth + 1n) * batchIntervalMillis;
+}
+
+/** One reading of a wallet's account, locks and spends from the ledger. */
+export class Refresh {
+  /** Locks in which another device may have signed coins above the wallet's offset. */
+  readonly #suspectLockIds = new Set<Hex>();
+
+  constructor(
+    readonly network: Network,
+    readonly ledger: Ledger,
+    readonly committees: Committees,
+    readonly state: WalletState,
+    readonly owner: Hex,
+  ) {}
+
+  /**
+   * The spends are read last, and show which coins left the locks for a credit that the account did not include. All
+   * answers are applied in one turn, so no balance counts a coin twice.
+   */
+  async run(): Promise<void> {
+    const { state, ledger } = this;
+    const account = await ledger.getAccountDetails(this.owner);
+    const statuses = await this.#fetchLocks();
+    const records = [...state.payments.entries].filter(([, record]) => record.state !== "resolved");
+    const details = await ledger.getSpendDetails(records.map(([, record]) => getSpend(record)));
+    const spends = records.map(([key, record], index) => {
+      const spendDetails = details[index] as SpendDetails;
+      const amount = computeIncomingAmount(getSpend(record), spendDetails, account.creditedHeight);
+      return { key, spend: getSpend(record), details: spendDetails, amount };
+    });
+
+    const changes = [
+      ...spends.flatMap(({ spend, details }) => this.#addOwnNewLock(spend, details)),
+      ...statuses.flatMap((status) => this.#mergeLock(status)),
+      ...spends.flatMap(({ spend, details }) => this.#addSettledRanges(spend, details)),
+      ...spends.flatMap(({ key, details, amount }) => this.#updateRecord(key, details, amount > 0n)),
+      ...this.#deleteOldRecords(),
+      ...state.updateSummary({
+        available: account.balance - account.reservedAmount,
+        reserved: account.reservedAmount,
+        incoming: sumAmounts(spends),
+      }),
+    ];
+    await state.write(changes);
+    await this.#resynchronizeOffsets();
+    await state.write([...state.locks.entries].flatMap(([id, { nextOffset }]) => this.#observeOffset(id, nextOffset)));
+  }
+
+  /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
+  async #fetchLocks(): Promise<LockStatus[]> {
+    const { committees } = this.committees.registry;
+    const statuses = (await Promise.all(committees.map(({ id }) => this.ledger.getOwnerLocks(id, this.owner)))).flat();
+    const listedIds = new Set(statuses.map(({ lock }) => computeLockId(this.network.networkId, lock)));
+    for (const [lockId, { lock }] of [...this.state.locks.entries]) {
+      const status = listedIds.has(lockId) ? undefined : await this.ledger.getLock(lock.terms, lockId);
+      if (status !== undefined) statuses.push(status);
+    }
+    for (const { lock, proof } of statuses) {
+      const lockId = computeLockId(this.network.networkId, lock);
+      const isNew = this.state.locks.entries.get(lockId)?.proof === undefined;
+      if (isNew && proof !== undefined && !verifyLockProof(this.network, lockId, proof)) {
+        throw new WalletError("lock_mismatch", `the ledger sent an invalid proof of lockId=${lockId}`);
+      }
+    }
+    return statuses;
+  }
+
+  #addOwnNewLock(spend: Spend, { certificate }: SpendDetails): Change[] {
+    if (spend.payee.kind !== "lock" || !paysOwner(spend) || certificate?.outcome !== "settled") return [];
+    const { networkId } = this.network;
+    const fundingId = computeSpendId(networkId, spend);
+    const lock = { terms: spend.payee.terms, amount: sumAmounts(spend.inputs), fundingId };
+    const lockId = computeLockId(networkId, lock);
+    const { locks } = this.state;
+    return locks.entries.has(lockId) ? [] : [locks.set(lockId, { lock, proof: undefined, nextOffset: 0n })];
+  }
+
+  #mergeLock({ lock, proof, spentRanges, spentEnd, spentAmount, state: lockState }: LockStatus): Change[] {
+    const { locks, progress } = this.state;
+    const lockId = computeLockId(this.network.networkId, lock);
+    if (lockState === "fully_spent" || lockState === "reclaimed")
+      return [locks.delete(lockId), progress.delete(lockId)];
+    const record = locks.entries.get(lockId);
+    const knownOffset = record?.nextOffset ?? 0n;
+    if (knownOffset < spentEnd) this.#suspectLockIds.add(lockId);
+    const hiddenAmount = sumIntervals(spentRanges) - spentAmount;
+    return [
+      ...locks.update(lockId, {
+        lock,
+        proof: record?.proof ?? proof,
+        nextOffset: getMaximum(knownOffset, spentEnd),
+      }),
+      ...progress.update(lockId, { ...this.state.getProgress(lockId), settledRanges: spentRanges, hiddenAmount }),
+    ];
+  }
+
+  /** Records a spend that settled after its locks were read. */
+  #addSettledRanges(spend: Spend, { certificate }: SpendDetails): Change[] {
+    if (!CONSUMING_OUTCOMES.includes(certificate?.outcome)) return [];
+    return listHeldInputs(this.state, spend).flatMap(({ lockId, offset, amount }) => {
+      const progress = this.state.getProgress(lockId);
+      if (progress.settledRanges.some(({ start, end }) => start <= offset && offset + amount <= end)) return [];
+      const settledRanges = [...progress.settledRanges, { start: offset, end: offset + amount }];
+      return [this.state.progress.set(lockId, { ...progress, settledRanges })];
+    });
+  }
+
+  /** A tap is followed at least until it is overdue, because its terminal may reverse it after it has settled. */
+  #updateRecord(key: string, { certificate, reversal }: SpendDetails, hasIncomingAmount: boolean): Change[] {
+    const { payments } = this.state;
+    const record = payments.entries.get(key);
+    if (record === undefined) return [];
+    const spend = getSpend(record);
+    const isLate = isOverdue(this.network, record.signedAtMillis);
+    const unspentAmount = certificate === undefined ? sumUnspentCoins(this.state, spend) : 0n;
+    const isConsumed = unspentAmount < sumAmounts(spend.inputs);
+    const isTap = spend.payee.kind === "account" && record.state === "tap";
+    const hasFailed = isConsumed || reversal !== undefined || (record.state === "tap" && (isLate || !isTap));
+    if (hasFailed && !CONSUMING_OUTCOMES.includes(certificate?.outcome)) {
+      for (const { lockId } of listHeldInputs(this.state, spend)) this.#suspectLockIds.add(lockId);
+    }
+    if (unspentAmount === 0n && !hasIncomingAmount && (isLate || !isTap)) {
+      return [isTap ? payments.set(key, { ...record, state: "resolved" }) : payments.delete(key)];
+    }
+    return isConsumed && certificate === undefined ? this.state.abandonTransfer(key) : [];
+  }
+
+  #deleteOldRecords(): Change[] {
+    const minSignedAtMillis = BigInt(Date.now()) - PAYMENT_RETENTION_MILLIS;
+    return [...this.state.payments.entries]
+      .filter(([, { state, signedAtMillis }]) => state === "resolved" && signedAtMillis < minSignedAtMillis)
+      .map(([key]) => this.state.payments.delete(key));
+  }
+
+  async #resynchronizeOffsets(): Promise<void> {
+    const { locks } = this.state;
+    for (const committee of this.committees.registry.committees) {
+      const lockIds = [...this.#suspectLockIds].filter((lockId) => {
+        const record = locks.entries.get(lockId);
+        return record?.lock.terms.committeeId === committee.id && record.nextOffset < record.lock.amount;
+      });
+      const offsets = await this.committees.fetchOffsets(committee, this.owner, lockIds);
+      const changes = lockIds.flatMap((lockId, index) => {
+        const [record, offset] = [locks.entries.get(lockId), offsets[index] as bigint];
+        if (record === undefined || offset <= record.nextOffset) return [];
+        return locks.set(lockId, { ...record, nextOffset: getMinimum(offset, record.lock.amount) });
+      });
+      await this.state.write(changes);
+    }
+  }
+
+  #observeOffset(lockId: Hex, nextOffset: bigint): Change[] {
+    const progress = this.state.getProgress(lockId);
+    if (!isOverdue(this.network, progress.observedAtMillis)) return [];
+    const observation = { observedOffset: nextOffset, observedAtMillis: BigInt(Date.now()) };
+    return this.state.progress.update(lockId, {
+      ...progress,
+      overdueOffset: progress.observedOffset,
+      ...(nextOffset > progress.observedOffset ? observation : {}),
+    });
+  }
+}
+
+function computeIncomingAmount(spend: Spend, details: SpendDetails, creditedHeight: bigint): bigint {
+  const { certificate, refundInTransit, returnedAmount, lockPaidAmount } = details;
+  if (certificate === undefined || certificate.height <= creditedHeight) return refundInTransit;
+  const paysAccount = paysOwner(spend) && (spend.payee.kind === "account" || certificate.outcome !== "settled");
+  return refundInTransit + returnedAmount + (paysAccount ? lockPaidAmount : 0n);
+}

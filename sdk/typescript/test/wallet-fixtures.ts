@@ -1,0 +1,249 @@
+import { cpSync } from "node:fs";
+import type { TestContext } from "node:test";
+import { decode, encode, type Hex, varint } from "../src/codec.js";
+import { computeHash, generateHex, SigningKey } from "../src/crypto.js";
+import type { PaymentRequest } from "../src/gateway.js";
+import type { RecordedRange } from "../src/guarantor.js";
+import type { Decision, LockStatus } from "../src/ledger.js";
+import { Network } from "../src/network.js";
+import {
+  batchHeaderCodec,
+  computeLockId,
+  computeSpendId,
+  type Input,
+  type Invoice,
+  type LockTerms,
+  type Payment,
+  type Spend,
+  sumAmounts,
+} from "../src/objects.js";
+import { CallError, type Endpoint, type Method } from "../src/transport.js";
+import { Wallet } from "../src/wallet.js";
+import { getMaximum } from "../src/wallet-state.js";
+import { createDirectory, failCall, MockTransport, NETWORK_FILE } from "./fixtures.js";
+import { ANCHORS, LEDGER_KEY } from "./vectors.js";
+
+export const [SUBMIT_OPERATIONS, GET_SPEND_STATUSES, SUBMIT_PAYMENTS, COMPLETE_SPENDS] = [301, 318, 400, 408];
+export const [GET_ACCOUNT_DETAILS, GET_SPEND_DETAILS] = [327, 328];
+const [GET_ROUTING_TABLE, GET_OFFSETS, GET_RECORDS] = [101, 102, 103];
+const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 320];
+const FIRST_OPERATOR_PORT = 100;
+const { networkId } = ANCHORS;
+const OPERATOR_KEYS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)).publicKey);
+
+/** Two disjoint committees of 5-of-7. */
+export const NETWORK = new Network({
+  ...NETWORK_FILE,
+  operators: OPERATOR_KEYS.map((key, index) => ({
+    key,
+    seed_endpoints: [`test@127.0.0.1:${FIRST_OPERATOR_PORT + index}`],
+  })),
+  committees: [0, 1].map((id) => ({ id, operators: OPERATOR_KEYS.slice(7 * id, 7 * id + 7), threshold: 5 })),
+});
+
+export function createLockStatus(
+  owner: Hex,
+  amount: bigint,
+  terms: Partial<LockTerms> = {},
+  fundingId = generateHex(32),
+): LockStatus {
+  const fallbackTimeMillis = NETWORK.genesisTimeMillis + NETWORK.lockLifetimeMillis;
+  const lock = { terms: { owner, committeeId: 0, fallbackTimeMillis, ...terms }, amount, fundingId };
+  const lockRoot = computeHash(networkId, "leaf", computeLockId(networkId, lock));
+  const header = { height: 1n, timeMillis: 1n, previousHash: networkId, lockRoot, contentRoot: networkId };
+  const headerHash = computeHash(networkId, "header", encode(batchHeaderCodec, header));
+  const signedHeader = {
+    header,
+    confirmed: true,
+    signature: LEDGER_KEY.sign(computeHash(networkId, "header/confirmed", headerHash)),
+  };
+  return {
+    lock,
+    proof: { path: { directions: 0n, siblings: [] }, signedHeader },
+    spentRanges: [],
+    spentEnd: 0n,
+    state: "open",
+    spentAmount: 0n,
+  };
+}
+
+export function createInvoice(amount: bigint): Invoice {
+  return { payee: ANCHORS.ledgerKey, amount, paymentId: { terminalId: 7n, nonce: generateHex(16) } };
+}
+
+export function createReceipt(submission: Uint8Array, outcome: string, outcomeId: number) {
+  const submissionHash = computeHash(networkId, "ledger/submission", submission);
+  const signature = LEDGER_KEY.sign(
+    computeHash(networkId, "ledger/receipt", submissionHash, Uint8Array.of(1, outcomeId, 0)),
+  );
+  return { submissionHash, decisions: [{ outcome, height: 0n }], signature };
+}
+
+function failUnknownMethod(): never {
+  throw new CallError("UNKNOWN_METHOD", "the mock server runs the first release");
+}
+
+class MockOperator {
+  readonly records: (RecordedRange & { lockId: Hex })[] = [];
+  isDown = false;
+  servesRecords = true;
+
+  findRecords({ lockId, offset, amount }: Input) {
+    return this.records.filter(
+      (record) => record.lockId === lockId && record.start < offset + amount && offset < record.end,
+    );
+  }
+
+  vote(spend: Spend): boolean {
+    const spendId = computeSpendId(networkId, spend);
+    const records = spend.inputs.flatMap((input) => this.findRecords(input));
+    if (this.isDown || records.some((record) => record.spendId !== spendId)) return false;
+    for (const { lockId, offset, amount } of records.length === 0 ? spend.inputs : []) {
+      this.records.push({ lockId, start: offset, end: offset + amount, spendId });
+    }
+    return true;
+  }
+
+  answer(port: number, methodId: number, request: { items: never[] }) {
+    if (this.isDown) throw new CallError("FORBIDDEN", "the mock operator is down, and a retry would only cost time");
+    const getOffset = (lockId: Hex) =>
+      this.records
+        .filter((record) => record.lockId === lockId)
+        .map(({ end }) => end)
+        .reduce(getMaximum, 0n);
+    const handlers: Record<number, () => unknown> = {
+      [GET_ROUTING_TABLE]: () => ({
+        version: 1n,
+        addresses: ["127.0.0.1:1", `127.0.0.1:${port}`],
+        routes: [{ startKey: 0n, addressIndex: 1 }],
+      }),
+      [GET_OFFSETS]: () => request.items.map(getOffset),
+      [GET_RECORDS]: this.servesRecords
+        ? () => request.items.map((range) => ({ records: this.findRecords(range), hasMore: false }))
+        : failUnknownMethod,
+    };
+    return (handlers[methodId] ?? failCall)();
+  }
+}
+
+/** Guarantors that sign once, a ledger of the first release, and gateways that are down until `startGateways`. */
+export class MockNetwork extends MockTransport {
+  readonly operators = OPERATOR_KEYS.map(() => new MockOperator());
+  readonly statuses: LockStatus[] = [];
+  readonly retiredIds: number[] = [];
+  readonly voidedIds = new Set<Hex>();
+  readonly #decisions = new Map<Hex, Decision>();
+  #height = 0n;
+  #accountBalance = 0n;
+  #creditInTransit = 0n;
+
+  constructor() {
+    super({});
+    Object.assign(this.handlers, {
+      [GET_REGISTRY]: () => ({
+        committees: NETWORK.committees,
+        retiredIds: this.retiredIds,
+        operators: [],
+        convictions: [],
+      }),
+      [GET_TIME]: (nonce: Hex) => ({
+        height: this.#height,
+        signature: LEDGER_KEY.sign(computeHash(networkId, "ledger/time", nonce, encode(varint, this.#height))),
+      }),
+      [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
+      [GET_OWNER_LOCKS]: ({ committeeId }: { committeeId: number }) => ({
+        locks: this.statuses.filter(({ state, lock }) => state === "open" && lock.terms.committeeId === committeeId),
+      }),
+      [GET_LOCK]: (lockId: Hex) => this.#findLock(lockId) ?? Promise.reject(new CallError("NOT_FOUND", lockId)),
+      [GET_SPEND_STATUSES]: (spends: Spend[]) =>
+        spends
+          .map((spend) => computeSpendId(networkId, spend))
+          .map((spendId) => ({
+            certificate: this.#decisions.get(spendId),
+            reversal: this.voidedIds.has(spendId) ? { outcome: "voided", height: 1n } : undefined,
+            refundedAmount: 0n,
+            confirmedHeight: this.#height,
+          })),
+      [GET_ACCOUNT_DETAILS]: failUnknownMethod,
+      [GET_SPEND_DETAILS]: failUnknownMethod,
+    });
+  }
+
+  override async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q): Promise<R> {
+    const operator = this.operators[endpoint.port - FIRST_OPERATOR_PORT];
+    if (operator === undefined) return super.call(endpoint, method, request);
+    const response = operator.answer(endpoint.port, method.id, request as never);
+    return decode(method.response, encode(method.response, response as R));
+  }
+
+  startGateways(): void {
+    this.handlers[SUBMIT_PAYMENTS] = ([{ payment }]: [PaymentRequest]) => [
+      this.submit(payment) ? { kind: "accepted" } : { kind: "refused", code: "conflict" },
+    ];
+    this.handlers[COMPLETE_SPENDS] = ([payment]: [Payment]) => {
+      this.submit(payment);
+      return [{ kind: "voided", paidAmount: 0n, refundedAmount: 0n, owedAmount: 0n }];
+    };
+  }
+
+  /** Has exactly these operators record the payment. */
+  recordAt({ signedSpend }: Payment, ...operatorIndexes: number[]): void {
+    for (const index of operatorIndexes) this.operators[index]?.vote(signedSpend.spend);
+  }
+
+  /** Asks the whole committee, and settles the payment if five members vote. */
+  submit({ signedSpend: { spend } }: Payment): boolean {
+    const members = this.operators.slice(7 * spend.committeeId, 7 * spend.committeeId + 7);
+    if (members.filter((operator) => operator.vote(spend)).length < 5) return false;
+    const spendId = computeSpendId(networkId, spend);
+    if (!this.#decisions.has(spendId)) this.#settle(spend, spendId);
+    return true;
+  }
+
+  sealBatch(): void {
+    this.#height++;
+    this.#accountBalance += this.#creditInTransit;
+    this.#creditInTransit = 0n;
+  }
+
+  #settle(spend: Spend, spendId: Hex): void {
+    const { payee, inputs, owner } = spend;
+    const isVoided = this.voidedIds.has(spendId);
+    this.#decisions.set(spendId, { outcome: isVoided ? "returned" : "settled", height: this.#height + 1n });
+    for (const { lockId, offset, amount } of inputs) {
+      const status = this.#findLock(lockId) as LockStatus;
+      status.spentRanges = [...status.spentRanges, { start: offset, end: offset + amount }].sort((a, b) =>
+        Number(a.start - b.start),
+      );
+      status.spentAmount += amount;
+      if (status.spentAmount === status.lock.amount) status.state = "fully_spent";
+    }
+    if (payee.kind === "account" && (isVoided || payee.account === owner)) this.#creditInTransit += sumAmounts(inputs);
+    if (payee.kind === "lock" && payee.terms.owner === owner) {
+      this.statuses.push(createLockStatus(owner, sumAmounts(inputs), payee.terms, spendId));
+    }
+  }
+
+  #findLock(lockId: Hex): LockStatus | undefined {
+    return this.statuses.find(({ lock }) => computeLockId(networkId, lock) === lockId);
+  }
+}
+
+export async function createWallet(context: TestContext, ...amounts: bigint[]) {
+  const transport = new MockNetwork();
+  const { statuses } = transport;
+  const directory = createDirectory();
+  const wallet = await Wallet.create(NETWORK, directory, { transport, hedgeDelayMillis: 60_000 });
+  context.after(() => wallet.close());
+  statuses.push(...amounts.map((amount) => createLockStatus(wallet.publicKey, amount)));
+  await wallet.synchronize();
+  /** Opens a copy of the files, which is what a restart would find if the process were killed now. */
+  const openAfterCrash = async () => {
+    const copy = createDirectory();
+    cpSync(directory, copy, { recursive: true });
+    const restarted = await Wallet.open(NETWORK, copy, { transport });
+    context.after(() => restarted.close());
+    return restarted;
+  };
+  return { wallet, transport, statuses, directory, openAfterCrash };
+}

@@ -1,0 +1,159 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { bytes, encode, struct, u8, varint } from "../src/codec.js";
+import { generateHex } from "../src/crypto.js";
+import type { PaymentRequest } from "../src/gateway.js";
+import { computeSpendId, type Payment, paymentCodec } from "../src/objects.js";
+import { Store } from "../src/store.js";
+import { Wallet } from "../src/wallet.js";
+import type { Balance } from "../src/wallet-balance.js";
+import { COMPLETE_SPENDS, createInvoice, createWallet, NETWORK, SUBMIT_PAYMENTS } from "./wallet-fixtures.js";
+
+/** Returns a wallet with one lock of 10,000 on a network whose gateways run. */
+async function createFixture(context: TestContext) {
+  context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
+  const fixture = await createWallet(context, 10_000n);
+  const { transport } = fixture;
+  transport.startGateways();
+  return {
+    ...fixture,
+    voidTap: ({ signedSpend }: Payment) =>
+      transport.voidedIds.add(computeSpendId(NETWORK.networkId, signedSpend.spend)),
+    listSubmittedSpends: () =>
+      transport
+        .getCalls(SUBMIT_PAYMENTS)
+        .map(({ request }) => (request as [PaymentRequest])[0].payment.signedSpend.spend),
+    /** Synchronizes through several recovery delays, and checks each time that the amounts sum to `expectedTotal`. */
+    synchronizeRepeatedly: async (wallet: Wallet, expectedTotal: bigint): Promise<Balance> => {
+      for (let count = 0; count < 8; count++) {
+        if (count % 2 === 1) transport.sealBatch();
+        const { waitingRanges: _, ...amounts } = await wallet.synchronize();
+        assert.equal(
+          Object.values(amounts).reduce((sum, amount) => sum + amount),
+          expectedTotal,
+        );
+        context.mock.timers.tick(5_000);
+      }
+      return wallet.getBalance();
+    },
+  };
+}
+
+function listReasons({ waitingRanges }: Balance): string[] {
+  return waitingRanges.map(({ reason }) => reason);
+}
+
+test("an unused range returns to the account after the recovery delay", async (context) => {
+  const { wallet, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
+  const { inputs } = (await wallet.pay(createInvoice(280n))).signedSpend.spend;
+  assert.equal((await wallet.synchronize()).unsettled, 280n);
+  assert.deepEqual(listSubmittedSpends(), []);
+
+  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 280n);
+  assert.deepEqual(
+    listSubmittedSpends().map((spend) => spend.inputs),
+    [inputs],
+  );
+});
+
+test("a settled tap is not spent again", async (context) => {
+  const { wallet, transport, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
+  transport.submit(await wallet.pay(createInvoice(280n)));
+  await synchronizeRepeatedly(wallet, 9_720n);
+  assert.deepEqual(listSubmittedSpends(), []);
+});
+
+test("a tap that three of seven operators hold waits for its reversal, and is then completed", async (context) => {
+  const { wallet, transport, voidTap, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
+  const payment = await wallet.pay(createInvoice(700n));
+  transport.recordAt(payment, 0, 1, 2);
+  assert.deepEqual(listReasons(await synchronizeRepeatedly(wallet, 10_000n)), ["held_by_operators"]);
+  assert.equal(transport.getCalls(COMPLETE_SPENDS).length, 0);
+
+  voidTap(payment);
+  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 700n);
+  assert.deepEqual(listSubmittedSpends(), []);
+});
+
+test("a tap that was voided with three operators down returns when they are back", async (context) => {
+  const { wallet, transport, voidTap, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
+  const stopped = transport.operators.slice(0, 3);
+  for (const operator of stopped) operator.isDown = true;
+  voidTap(await wallet.pay(createInvoice(700n)));
+  assert.deepEqual(listReasons(await synchronizeRepeatedly(wallet, 10_000n)), ["completing_reversal"]);
+
+  for (const operator of stopped) operator.isDown = false;
+  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 700n);
+  assert.deepEqual(listSubmittedSpends(), []);
+});
+
+test("operators that report only offsets clear only a range above them", async (context) => {
+  const { wallet, transport, synchronizeRepeatedly } = await createFixture(context);
+  for (const operator of transport.operators) operator.servesRecords = false;
+  transport.recordAt(await wallet.pay(createInvoice(100n)), 0, 1, 2);
+  transport.submit(await wallet.pay(createInvoice(200n)));
+  await wallet.pay(createInvoice(400n));
+
+  const balance = await synchronizeRepeatedly(wallet, 9_800n);
+  assert.deepEqual([balance.account, balance.unsettled, listReasons(balance)], [400n, 100n, ["no_quorum"]]);
+});
+
+test("an old copy of a wallet recovers every gap that the original left", async (context) => {
+  const { wallet, transport, openAfterCrash, synchronizeRepeatedly } = await createFixture(context);
+  const copy = await openAfterCrash();
+  transport.recordAt(await wallet.pay(createInvoice(100n)), 0, 1);
+  transport.recordAt(await wallet.pay(createInvoice(100n)), 2);
+  await wallet.pay(createInvoice(5_000n));
+  transport.submit(await wallet.pay(createInvoice(300n)));
+
+  const { spendable, account } = await synchronizeRepeatedly(copy, 9_700n);
+  assert.deepEqual([spendable, account], [4_500n, 5_200n]);
+});
+
+test("a second device recovers the coins outside the overlap", async (context) => {
+  const { wallet, transport, openAfterCrash, voidTap, synchronizeRepeatedly } = await createFixture(context);
+  const second = await openAfterCrash();
+  transport.submit(await wallet.pay(createInvoice(100n)));
+  const refused = await second.pay(createInvoice(800n));
+  assert.equal(transport.submit(refused), false);
+  voidTap(refused);
+  assert.equal(transport.submit(await second.pay(createInvoice(50n))), true);
+
+  assert.equal((await second.synchronize()).unsettled, 700n);
+  const { spendable, account } = await synchronizeRepeatedly(second, 9_850n);
+  assert.deepEqual([spendable, account], [9_150n, 700n]);
+});
+
+test("after a conflict the wallet continues at the third-highest offset of seven", async (context) => {
+  const { wallet, transport, openAfterCrash, voidTap } = await createFixture(context);
+  const second = await openAfterCrash();
+  transport.recordAt(await wallet.pay(createInvoice(300n)), 0, 1, 2, 3, 4);
+  transport.recordAt(await wallet.pay(createInvoice(9_000n)), 0, 1);
+  voidTap(await second.pay(createInvoice(100n)));
+
+  const { spendable, unsettled } = await second.synchronize();
+  assert.deepEqual([spendable, unsettled], [9_700n, 300n]);
+});
+
+test("a recovering tap of the first release keeps its invoice paid and its recovery spend", async (context) => {
+  const fixture = await createFixture(context);
+  const { wallet, directory, transport, listSubmittedSpends, synchronizeRepeatedly } = fixture;
+  const invoice = createInvoice(280n);
+  const payment = await (await fixture.openAfterCrash()).pay(invoice);
+  await wallet.close();
+  const identity = `format 1, wallet ${wallet.publicKey} on network ${NETWORK.networkId}`;
+  const store = await Store.open(directory, identity, false);
+  const recordCodec = struct({ paymentBytes: bytes, signedAtMillis: varint, state: u8 });
+  const record = { paymentBytes: encode(paymentCodec, payment), signedAtMillis: 0n, state: 3 };
+  await store.write({ key: `payment/${generateHex(32)}`, value: encode(recordCodec, record) });
+  await store.close();
+  const upgraded = await Wallet.open(NETWORK, directory, { transport });
+  context.after(() => upgraded.close());
+
+  await assert.rejects(upgraded.pay({ ...invoice, amount: 1n }), { code: "payment_id_reused" });
+  assert.equal((await synchronizeRepeatedly(upgraded, 10_000n)).account, 280n);
+  assert.deepEqual(
+    listSubmittedSpends().map(({ paymentId }) => paymentId),
+    [{ terminalId: 0n, nonce: invoice.paymentId.nonce }],
+  );
+});
