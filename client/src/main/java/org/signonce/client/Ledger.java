@@ -1,9 +1,11 @@
 package org.signonce.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -64,6 +66,12 @@ public final class Ledger implements AutoCloseable {
                                     decision.outcome().getExternalName()));
         }
         return decision;
+    }
+
+    /** Submits a certificate. Gateways do this for the payments that they accept. */
+    public Decision submit(Certificate certificate) {
+        return call(callback ->
+                client.submitCertificates(List.of(certificate), result -> callback.accept(result.map(List::getFirst))));
     }
 
     public AccountStatus getAccount(PublicKey account) {
