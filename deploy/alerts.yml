@@ -64,25 +64,30 @@ groups:
         expr: delta(signonce_watchtower_evidence[15m]) > 0
         labels: {severity: critical}
         annotations: {summary: "An operator has voted for conflicting spends.", runbook: "An operator has equivocated"}
+      - alert: AcceptedPaymentBecameClaim
+        expr: increase(signonce_gateway_settlements_total{outcome="claimed"}[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The locks did not pay in full a payment of {{ $labels.instance }}.", runbook: "A payment became a claim"}
+      # A ledger that replays its log reports past values, so these rules use only the samples of a ready one.
       - alert: PaymentBecameClaim
-        expr: signonce_ledger_claims > min_over_time(signonce_ledger_claims[1h])
+        expr: signonce_ledger_claims > min_over_time((signonce_ledger_claims and signonce_ready == 1)[1h:15s])
         labels: {severity: critical}
         annotations: {summary: "A certified payment spent coins that were already settled.", runbook: "A payment became a claim"}
       - alert: ClaimsUnpaid
-        expr: signonce_ledger_outstanding_claim_amount > 0
+        expr: signonce_ledger_outstanding_claim_amount > 0 and signonce_ready == 1
         labels: {severity: warning}
         annotations: {summary: "Claims of {{ $value }} are not paid.", runbook: "A payment became a claim"}
       - alert: RefundsOwed
-        expr: signonce_ledger_refund_debt > 0
+        expr: signonce_ledger_refund_debt > 0 and signonce_ready == 1
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Merchants owe {{ $value }} for late reversals.", runbook: "A merchant owes refunds"}
       - alert: CommitteeUnderbonded
-        expr: signonce_ledger_underbonded_committees > 0
+        expr: signonce_ledger_underbonded_committees > 0 and signonce_ready == 1
         labels: {severity: warning}
         annotations: {summary: "A member's bond is below the minimum.", runbook: "A committee takes no new locks"}
       - alert: NoActiveCommittee
-        expr: signonce_ledger_open_committees == 0
+        expr: signonce_ledger_open_committees == 0 and signonce_ready == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No wallet can create or renew a lock.", runbook: "A committee takes no new locks"}
