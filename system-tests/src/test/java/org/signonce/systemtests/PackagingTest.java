@@ -83,7 +83,8 @@ class PackagingTest {
             assertThat(names)
                     .filteredOn(name -> name.startsWith("signonce-"))
                     .map(name -> name.substring(0, name.lastIndexOf('-')))
-                    .containsExactlyInAnyOrder("signonce-client", "signonce-runtime", "signonce-protocol");
+                    .containsExactlyInAnyOrder(
+                            "signonce-client", "signonce-runtime", "signonce-protocol", "signonce-ed25519");
             assertThat(names).noneMatch(name -> name.matches("(ratis|picocli|logback|fastutil).*"));
         }
 

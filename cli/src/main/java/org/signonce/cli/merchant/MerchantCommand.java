@@ -77,7 +77,8 @@ public final class MerchantCommand {
 
     @Command(
             name = "create",
-            description = "Let the acquirer reverse payments to a merchant, which every merchant needs.")
+            description =
+                    "Let the acquirer reverse payments to a merchant, which every merchant needs. Waits for one batch.")
     void createMerchant(
             @Mixin NetworkOptions network,
             @Option(

@@ -45,10 +45,6 @@ public record SettlementOutcome(
         }
     }
 
-    public SettlementOutcome(State state, @Nullable RefusalCode refusal, long refundedAmount) {
-        this(state, refusal, 0, refundedAmount, 0);
-    }
-
     public static SettlementOutcome ofState(State state) {
         return new SettlementOutcome(state, null, 0, 0, 0);
     }
