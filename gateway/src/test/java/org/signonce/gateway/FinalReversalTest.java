@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -20,6 +21,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcome.State;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.runtime.simulated.DelayRange;
 
 /** No gateway of two groups accepts a submission that is sent after the final answer to its reversal. */
@@ -58,6 +60,22 @@ class FinalReversalTest {
         ReversalRequest request = new ReversalRequest(fixture.terminal, whole.signedSpend(), List.of());
 
         assertThat(fixture.reversePayment(0, request, true).state()).isEqualTo(State.REFUND_DUE);
+    }
+
+    @Test
+    void paymentOfAReclaimedLockIsMarkedWithoutSuppliedLockProofs() {
+        Payer owner = fixture.createPayer(0, GatewayFixture.ACCEPT_MARGIN_MILLIS + 10_000);
+        Payment old = owner.signPayment();
+        assertThat(fixture.submitPayment(old)).isEqualTo(PaymentOutcome.ACCEPTED);
+        Lock lock = owner.lock.lock();
+        fixture.submitOperation(new Operation.Reclaim(0, lock.computeId(fixture.keys.networkId)), owner.key);
+        fixture.runBatches(40);
+        assertThat(fixture.getBalance(owner.key)).isEqualTo(GatewayFixture.LOCK_AMOUNT - PRICE);
+
+        ReversalRequest request = new ReversalRequest(fixture.terminal, old.signedSpend(), List.of());
+
+        assertThat(fixture.reversePayment(0, request, true).state()).isEqualTo(State.REFUND_DUE);
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("completion_entries", 0);
     }
 
     @Test

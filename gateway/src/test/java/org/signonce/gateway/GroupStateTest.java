@@ -14,8 +14,15 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** Convictions and committees outlast restarts and a lost disk while the ledger and the watchtowers are down. */
@@ -116,6 +123,40 @@ class GroupStateTest {
         fixture.runBatches(2);
 
         assertThat(List.of(fixture.gateways[0], fixture.gateways[1])).allMatch(GatewayNode::isReady);
+    }
+
+    @Test
+    void gatewayBesidePeersOfAnEarlierReleaseNeedsTheLedgerOnlyAtItsFirstStart() {
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+        fixture.gatewayMachines.subList(1, 3).forEach(this::startEarlierRelease);
+        fixture.stopLedger();
+        fixture.restartGateway(0, true);
+        fixture.runBatches(3);
+        assertThat(fixture.gateways[0].isReady()).isFalse();
+
+        fixture.startLedger();
+        fixture.runBatches(3);
+        assertThat(fixture.gateways[0].isReady()).isTrue();
+        fixture.stopLedger();
+        fixture.restartGateway(0, false);
+        fixture.runBatches(1);
+
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    /** Serves only the time bound and the outbox methods 410 to 413, whose requests it acknowledges unread. */
+    private void startEarlierRelease(SimulatedMachine machine) {
+        Network network = machine.boot().getNetwork();
+        Codec<byte[]> unread = new Codec<>(ByteWriter::writeRaw, reader -> reader.readRaw(reader.getRemaining()));
+        for (int id = 410; id <= 413; id++) {
+            Method<byte[], Empty> method =
+                    new Method<>(id, "gateway.outbox_" + id, Access.SAME_ORGANIZATION, unread, Empty.CODEC);
+            network.register(method, (_, _, responder) -> responder.respond(Empty.INSTANCE));
+        }
+        network.register(
+                GatewayMethods.GET_TIME_BOUND,
+                (_, _, responder) ->
+                        responder.respond(fixture.simulation.getWallMillis() + GatewayFixture.BATCH_INTERVAL_MILLIS));
     }
 
     /** Leaves the ledger and the watchtowers without a record, and only a quorum that includes the convicted operator. */

@@ -21,6 +21,7 @@ final class RequestLimiter<K> {
     private static final int MAX_IN_FLIGHT = 1024;
     private static final int MAX_IN_FLIGHT_WHILE_CONGESTED = 64;
 
+    private final int maxInFlight;
     private final BooleanSupplier isCongested;
     private final FairShareLimiter<K> limiter = new FairShareLimiter<>();
 
@@ -31,6 +32,11 @@ final class RequestLimiter<K> {
     }
 
     RequestLimiter(BooleanSupplier isCongested) {
+        this(MAX_IN_FLIGHT, isCongested);
+    }
+
+    RequestLimiter(int maxInFlight, BooleanSupplier isCongested) {
+        this.maxInFlight = maxInFlight;
         this.isCongested = isCongested;
     }
 
@@ -45,7 +51,7 @@ final class RequestLimiter<K> {
             Function<Q, @Nullable RefusalCode> check,
             Work<Q> work,
             Consumer<List<SettlementOutcome>> callback) {
-        int limit = isCongested.getAsBoolean() ? MAX_IN_FLIGHT_WHILE_CONGESTED : MAX_IN_FLIGHT;
+        int limit = isCongested.getAsBoolean() ? Math.min(maxInFlight, MAX_IN_FLIGHT_WHILE_CONGESTED) : maxInFlight;
         List<@Nullable SettlementOutcome> refusals = new ArrayList<>(requests.size());
         for (Q request : requests) {
             RefusalCode refusal = limiter.getTotalCount() < limit ? check.apply(request) : RefusalCode.OVERLOADED;

@@ -38,6 +38,9 @@ import org.signonce.runtime.rpc.CallResult;
  * passes one outcome per request to its callback, possibly inside the call.
  */
 public final class ReversalService {
+    /** Anonymous callers must not use up the queries that the ledger allows this gateway. */
+    private static final int MAX_COMPLETIONS_IN_FLIGHT = 64;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final Authorizer authorizer;
@@ -72,7 +75,7 @@ public final class ReversalService {
         this.recentSpends = recentSpends;
         this.merchants = merchants;
         this.reversalLimiter = new RequestLimiter<>(isCongested);
-        this.completionLimiter = new RequestLimiter<>(isCongested);
+        this.completionLimiter = new RequestLimiter<>(MAX_COMPLETIONS_IN_FLIGHT, isCongested);
     }
 
     /**
