@@ -7,7 +7,7 @@ import { CoinSet } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
 import { assumeSingleSpend, canCertify, type Probe, planRecovery } from "./wallet-probe.js";
 import { isOverdue } from "./wallet-refresh.js";
-import { getSpend, listHeldInputs, type WaitingRange, type WalletState } from "./wallet-state.js";
+import { getSpend, listHeldInputs, type PaymentRecord, type WaitingRange, type WalletState } from "./wallet-state.js";
 
 /** The overdue coins of one payment or, without `payment`, those of a lock that another device has signed. */
 type Candidate = { committeeId: number; payment: Payment | undefined; ranges: Input[]; probes: Probe[] };
@@ -18,6 +18,15 @@ export function deriveRecoverySpend(networkId: Hex, owner: Hex, committeeId: num
   const nonce = computeHash(networkId, "wallet/recovery", encode(inputCodec, range)).slice(0, 32);
   const payee = { kind: "account", account: owner } as const;
   return { owner, committeeId, inputs: [range], payee, paymentId: { terminalId: 0n, nonce } };
+}
+
+/** Returns false for the recovery spends of the first release, which no probe can derive again. */
+export function isRecovery(networkId: Hex, record: PaymentRecord): boolean {
+  const { owner, committeeId, inputs, paymentId } = getSpend(record);
+  return (
+    record.state === "transfer" &&
+    paymentId.nonce === deriveRecoverySpend(networkId, owner, committeeId, inputs[0] as Input).paymentId.nonce
+  );
 }
 
 /**
@@ -62,7 +71,8 @@ export class RangeRecovery {
     for (const record of state.payments.entries.values()) {
       if (record.state === "tap" && isOverdue(this.network, record.signedAtMillis))
         overduePayments.push(record.payment);
-      else if (record.state !== "resolved") assigned.add(getSpend(record).inputs);
+      else if (record.state !== "resolved" && !isRecovery(this.network.networkId, record))
+        assigned.add(getSpend(record).inputs);
     }
     const candidates: Candidate[] = overduePayments.map((payment) => {
       const { spend } = payment.signedSpend;

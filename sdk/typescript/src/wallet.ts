@@ -36,7 +36,7 @@ import { type Balance, computeBalance, sumUnspentCoins } from "./wallet-balance.
 import { Committees } from "./wallet-committees.js";
 import { WalletError } from "./wallet-error.js";
 import { computeInvoiceDigest, PaidInvoices } from "./wallet-invoices.js";
-import { RangeRecovery } from "./wallet-recovery.js";
+import { isRecovery, RangeRecovery } from "./wallet-recovery.js";
 import { Refresh } from "./wallet-refresh.js";
 import {
   getMaximum,
@@ -350,16 +350,24 @@ export class Wallet {
   async #recoverRanges(recovery: RangeRecovery): Promise<void> {
     const state = this.#state;
     const { recoveries, reversedPayments, waitingRanges } = await recovery.planActions(this.#computeMinFallbackTime());
-    const changes = recoveries.flatMap((spend) => {
+    const listTransfers = () =>
+      [...state.payments.entries].filter(
+        ([key, record]) =>
+          record.state === "transfer" &&
+          !this.#sendingRecordKeys.has(key) &&
+          sumUnspentCoins(state, getSpend(record)) === sumAmounts(getSpend(record).inputs),
+      );
+    // An unsettled recovery spend is sent again only if this round derives it again: its tap may have been reversed since.
+    const changes = listTransfers()
+      .filter(([, record]) => isRecovery(this.network.networkId, record))
+      .map(([key]) => state.payments.delete(key));
+    for (const spend of recoveries) {
       const locks = spend.inputs.map(({ lockId }) => state.locks.entries.get(lockId) as ProvenLock);
-      return this.#trackPayment(spend.paymentId.nonce, { signedSpend: this.#signSpend(spend), locks }, "transfer");
-    });
-    const transfers = [...state.payments.entries].filter(
-      ([key, record]) =>
-        record.state === "transfer" &&
-        !this.#sendingRecordKeys.has(key) &&
-        sumUnspentCoins(state, getSpend(record)) === sumAmounts(getSpend(record).inputs),
-    );
+      changes.push(
+        ...this.#trackPayment(spend.paymentId.nonce, { signedSpend: this.#signSpend(spend), locks }, "transfer"),
+      );
+    }
+    const transfers = listTransfers();
     await state.write([...changes, ...state.updateSummary({ waitingRanges })]);
     // This rejects if the store has failed, in which case an earlier record may not be durable.
     await this.#store.write();

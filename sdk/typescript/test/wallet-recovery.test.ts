@@ -56,6 +56,20 @@ test("an unused range returns to the account after the recovery delay", async (c
   );
 });
 
+test("a recovery spend is repeated with the same bytes, but not once its tap is reversed", async (context) => {
+  const { wallet, transport, voidTap, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
+  const payment = await wallet.pay(createInvoice(280n));
+  transport.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "pending" }];
+  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).pending, 280n);
+  const spends = listSubmittedSpends();
+  assert.ok(spends.length > 3);
+  assert.deepEqual(spends, Array(spends.length).fill(spends[0]));
+
+  voidTap(payment);
+  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 280n);
+  assert.equal(listSubmittedSpends().length, spends.length);
+});
+
 test("a settled tap is not spent again", async (context) => {
   const { wallet, transport, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
   transport.submit(await wallet.pay(createInvoice(280n)));

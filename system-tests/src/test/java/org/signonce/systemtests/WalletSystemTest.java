@@ -24,10 +24,12 @@ import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.wallet.WalletConfig;
+import org.signonce.client.wallet.WalletException;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -102,6 +104,30 @@ class WalletSystemTest {
         }
         gates.forEach(gate -> gate.awaitReversals(TIMEOUT));
         assertThat(CLUSTER.getLedger().getAccount(merchant).balance()).isEqualTo(1_000 * acceptedCount);
+    }
+
+    @Test
+    void secondDeviceRecoversTheCoinsOutsideTheOverlapAndAnInvoiceIsPaidOnce() throws Exception {
+        Terminal terminal = CLUSTER.openTerminal(CLUSTER.createMerchant().getPublicKey());
+        SigningKey key = ClusterExtension.generateKey();
+        Wallet second;
+        try (Wallet first = CLUSTER.createFundedWallet(key, 1_000)) {
+            second = restoreWallet(key);
+            payAccepted(first, terminal, 100);
+        }
+        Tap refused = terminal.beginTap(800);
+        assertThat(terminal.submit(refused, second.pay(refused.getInvoice()), TAP_TIMEOUT)
+                        .refusal())
+                .isEqualTo(RefusalCode.CONFLICT);
+        payAccepted(second, terminal, 50);
+
+        ClusterExtension.waitUntil("700 are back", () -> second.synchronize().account() == 700);
+        assertThat(second.refresh())
+                .extracting("spendable", "pending", "unsettled", "awaitingReclaim")
+                .containsExactly(150L, 0L, 0L, 0L);
+        assertThatThrownBy(() -> second.pay(refused.getInvoice()))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.PAYMENT_ID_REUSED);
     }
 
     @Test

@@ -50,13 +50,20 @@ final class CommitteeSelector {
         return Objects.requireNonNull(committees.get(committeeId), "committee");
     }
 
-    long countConvictions(int committeeId) {
+    private long countConvictions(int committeeId) {
         Committee committee = committees.get(committeeId);
         return committee == null
                 ? 0
                 : committee.operators().stream()
                         .filter(convictedOperators::contains)
                         .count();
+    }
+
+    /** Orders committees for a payment. Gateways refuse one below the floor, and convictions cost spare votes. */
+    int compareForPayment(int firstId, int secondId) {
+        return Comparator.<Integer, Boolean>comparing(retiredIds::contains)
+                .thenComparingLong(this::countConvictions)
+                .compare(firstId, secondId);
     }
 
     /** Returns the members whose votes receivers count. */

@@ -76,7 +76,7 @@ final class RangeRecovery {
         for (OpenSpend open : state.openSpends.values()) {
             if (!open.isActiveTransfer() && open.isOverdue(schedule, timeMillis)) {
                 overdueSpends.add(open.spend());
-            } else {
+            } else if (!signer.isRecovery(open.spend())) {
                 assigned.addAll(open.spend().inputs());
             }
         }
@@ -119,6 +119,8 @@ final class RangeRecovery {
     }
 
     private List<Spend> applyProbes(List<ProbedCandidate> probed, Set<Spend> reversedSpends) {
+        // An unsettled recovery spend is sent again only if this round derives it again.
+        state.openSpends.values().removeIf(open -> signer.isRecovery(open.spend()) && !state.isConsumed(open.spend()));
         List<Spend> spendsToComplete = new ArrayList<>();
         List<WaitingRange> waitingRanges = new ArrayList<>();
         for (ProbedCandidate entry : probed) {

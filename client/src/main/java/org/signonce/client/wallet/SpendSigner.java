@@ -49,6 +49,12 @@ final class SpendSigner {
                 List.of(range), new Payee.Account(store.state.owner), new PaymentId(0, nonce.word0(), nonce.word1()));
     }
 
+    /** Returns false for the recovery spends of the first release, which no probe can derive again. */
+    boolean isRecovery(Spend spend) {
+        return store.state.holdsLocks(spend)
+                && spend.equals(deriveRecovery(spend.inputs().getFirst()));
+    }
+
     /** Returns the same bytes on every call for a logged spend whose locks the wallet still holds. */
     CompletableFuture<Payment> release(Spend spend) {
         List<ProvenLock> locks = spend.inputs().stream()

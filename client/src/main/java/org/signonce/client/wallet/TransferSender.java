@@ -63,7 +63,8 @@ final class TransferSender {
             RefusalCode refusal = outcome.refusal();
             if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
                 callback.accept(new Answer(outcome, attemptIndex));
-            } else if (attemptIndex + 1 == MAX_ATTEMPTS) {
+            } else if (attemptIndex + 1 == MAX_ATTEMPTS || signer.isRecovery(payment.spend())) {
+                // Every attempt of a recovery spend needs a fresh probe, because its tap may have been reversed since.
                 callback.accept(new Answer(PaymentOutcome.PENDING, attemptIndex));
             } else {
                 environment.schedule(

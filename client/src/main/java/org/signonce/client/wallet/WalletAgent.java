@@ -171,7 +171,7 @@ public final class WalletAgent {
         for (long timeMillis : new long[] {signer.estimateTimeMillis(), store.clock.ledgerTimeMillis()}) {
             List<HeldLock> locks = state.locks.values().stream()
                     .filter(held -> held.isReady() && schedule.isSpendable(held.lock, timeMillis))
-                    .sorted(Comparator.comparingLong(held -> committees.countConvictions(held.lock.committeeId())))
+                    .sorted(Comparator.comparing(held -> held.lock.committeeId(), committees::compareForPayment))
                     .toList();
             List<Input> inputs = InputSelector.selectInputs(locks, amount);
             if (!inputs.isEmpty()) {

@@ -3,6 +3,7 @@ package org.signonce.simulator.wallet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,9 +14,15 @@ import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WaitingRange;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.SimulatedNetwork;
+import org.signonce.simulator.network.Scenario;
 
 /** Coins that were signed and did not settle: after a failed tap, a restore, or a conflict between two devices. */
 class WalletRecoveryTest {
@@ -38,6 +45,35 @@ class WalletRecoveryTest {
         assertThat(device.synchronizeRepeatedly(15, 1_000))
                 .extracting("account", "waitingRanges")
                 .containsExactly(700L, List.of());
+    }
+
+    /** A second attempt would race the completion, for which the operators have been unreachable just as long. */
+    @Test
+    void doesNotRepeatARecoverySpendOnceItsTapIsReversed() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        SimulatedNetwork network = shop.simulation.getNetwork();
+        network.isolate(List.of(shop.terminalMachine.getEndpoint()));
+        failTap(shop, device, 700);
+        shop.runBatches(12);
+        Cancellable voteLoss = network.dropMessages(message ->
+                message.hasMethod(GuarantorMethods.VOTE) || message.hasMethod(GuarantorMethods.MARK_REVERSED));
+        assertThat(shop.await(device.wallet.synchronize()).pending()).isEqualTo(700);
+        network.heal();
+        shop.runBatches(15);
+
+        List<Message> submissions = new ArrayList<>();
+        network.addObserver(message -> {
+            if (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)) {
+                submissions.add(message);
+            }
+        });
+        assertThat(device.synchronizeRepeatedly(1, 1_000).waitingRanges())
+                .extracting(WaitingRange::reason)
+                .containsExactly(WaitingRange.Reason.COMPLETING_REVERSAL);
+        voteLoss.cancel();
+        assertThat(device.synchronizeRepeatedly(10, 1_000).account()).isEqualTo(700);
+        assertThat(submissions).isEmpty();
     }
 
     @Test
@@ -81,11 +117,7 @@ class WalletRecoveryTest {
         Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         lost.signUnusedPayment(700);
         shop.runBatches(12);
-        List<String> cutOff = List.of("operator-4", "operator-5", "operator-6");
-        Cancellable voteLoss = shop.simulation
-                .getNetwork()
-                .dropMessages(message -> message.source().organization().equals("acquirer")
-                        && cutOff.contains(message.destination().organization()));
+        Cancellable voteLoss = dropRequests(shop, "operator-4", "operator-5", "operator-6");
         assertThat(shop.await(lost.wallet.synchronize()).pending()).isEqualTo(700);
         lost.machine.losePower();
         shop.runBatches(10);
@@ -182,6 +214,33 @@ class WalletRecoveryTest {
         assertThat(second.synchronizeRepeatedly(15, 900).account()).isEqualTo(700);
     }
 
+    /** Three colluders certify both spends, so the second is paid its other 700 from the lock and claims 100. */
+    @Test
+    void countsNothingOfAPartlyPaidPayment() {
+        Shop shop = new Shop(
+                1,
+                Scenario.createScripted(1, Scenario.Behaviour.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS)
+                        .withQuorum(5, 7)
+                        .withColluders(3));
+        Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.await(first.wallet.awaitDurable());
+        SimulatedDisk backup = first.machine.getDisk().copyDurable();
+        Cancellable loss = dropRequests(shop, "operator-5", "operator-6");
+        first.payAccepted(100);
+        shop.runBatches(4);
+        first.machine.losePower();
+        first.machine.replaceDisk(backup);
+        first.restartAfterPowerLoss();
+        loss.cancel();
+        Payment claimed = first.payAccepted(800);
+        shop.runBatches(2);
+
+        assertThat(shop.ledger.getSpendStatus(claimed.spend()).certificate())
+                .extracting("outcome")
+                .isEqualTo(Outcome.CLAIMED);
+        assertThat(first.synchronizeRepeatedly(12, 200).spendable()).isEqualTo(200);
+    }
+
     @Test
     void countsARecoveredRangeOnceUntilItIsConfirmed() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 4);
@@ -215,6 +274,13 @@ class WalletRecoveryTest {
 
         assertThat(device.synchronizeRepeatedly(5, 1_000).account()).isEqualTo(700);
         assertThat(shop.ledger.getSpendStatus(payment.spend()).certificate()).isNotNull();
+    }
+
+    private static Cancellable dropRequests(Shop shop, String... operators) {
+        return shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.source().organization().equals("acquirer")
+                        && List.of(operators).contains(message.destination().organization()));
     }
 
     private static Payment failTap(Shop shop, Shop.Device device, long amount) {
