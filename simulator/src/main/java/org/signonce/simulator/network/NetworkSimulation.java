@@ -119,6 +119,16 @@ public final class NetworkSimulation {
             blockingLedger.submitOperation(new Operation.PostBond(colluder, bond), testbed.issuerKey);
         }
         shoppers.forEach(shopper -> blockingLedger.issueFunds(shopper.getKey(), Shopper.INITIAL_FUNDS));
+        // In some runs the first shopper locks its funds only during the faults.
+        List<Shopper> fundedShoppers = shoppers.subList(testbed.random.nextInt(4) == 0 ? 1 : 0, shoppers.size());
+        testbed.awaitMatch(RECOVERY_TIMEOUT, () -> {
+            fundedShoppers.forEach(Shopper::synchronizeWallets);
+            return fundedShoppers.stream()
+                            .flatMap(shopper -> shopper.listBalances().stream())
+                            .allMatch(balance -> balance.spendable() > 0)
+                    ? null
+                    : "liveness: a wallet does not lock its funds";
+        });
         blockingLedger.issueFunds(cheaterWallet.getKey(), CheaterWallet.INITIAL_FUNDS);
         cheaterWallet.fundLocks(blockingLedger);
     }

@@ -80,6 +80,11 @@ final class Shopper {
                 _ -> testbed.counters.increment("transfers"));
     }
 
+    /** Makes each device lock the account's balance now, and not at its next maintenance. */
+    void synchronizeWallets() {
+        instancesByHost.values().forEach(instance -> runWalletTask(instance, WalletAgent::synchronize, _ -> {}));
+    }
+
     /** Reads the ledger, as a shopper who opens the wallet application does. */
     void refreshWallets() {
         instancesByHost.values().forEach(instance -> runWalletTask(instance, WalletAgent::refresh, _ -> {}));
