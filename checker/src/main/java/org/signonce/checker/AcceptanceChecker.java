@@ -9,9 +9,9 @@ import org.signonce.checker.wire.SpendFields;
 /** Checks P5, and what a gateway must refuse in order to keep it. It runs after {@link OverlapChecker}. */
 final class AcceptanceChecker {
     /** The time from a certificate's receipt until its coins must be refused. */
-    private static final long SETTLED_COINS_DEADLINE_MS = 5_000;
+    private static final long SETTLED_COINS_DEADLINE_MILLIS = 5_000;
     /** A gateway reports a conviction from memory, so its write to disk may still be in progress. */
-    private static final long CONVICTION_WRITE_MS = 1_000;
+    private static final long CONVICTION_WRITE_MILLIS = 1_000;
 
     private final CheckContext context;
     private final Findings findings;
@@ -74,36 +74,36 @@ final class AcceptanceChecker {
 
     /** Only the first submission counts, because a retry of an accepted payment must be accepted again. */
     private void checkSettledCoins(SpendEvents history) {
-        long sendTimeMs = history.firstSendTimeMs;
-        long delayMs = sendTimeMs - history.conflictReceiptTimeMs;
-        if (delayMs < SETTLED_COINS_DEADLINE_MS
-                || context.ledgerOutages().overlaps(sendTimeMs - SETTLED_COINS_DEADLINE_MS, sendTimeMs)) {
+        long sendTimeMillis = history.firstSendTimeMillis;
+        long delayMillis = sendTimeMillis - history.conflictReceiptTimeMillis;
+        if (delayMillis < SETTLED_COINS_DEADLINE_MILLIS
+                || context.ledgerOutages().overlaps(sendTimeMillis - SETTLED_COINS_DEADLINE_MILLIS, sendTimeMillis)) {
             return;
         }
         findings.addCount("settled_coin_submissions", 1);
-        if (sendTimeMs < context.evidence().getFirstConvictionTimeMs()) {
+        if (sendTimeMillis < context.evidence().getFirstConvictionTimeMillis()) {
             findings.addCount("settled_coin_submissions_before_conviction", 1);
         }
         // A wider committee need not follow the ledger, so 2k - n of its members can still defeat it.
         boolean isRefusalRequired =
                 history.committee.getQuorumOverlap() < 3 || context.committees().isWithinFaultBound(history.committee);
-        if (history.lastAcceptedSendTimeMs >= 0 && isRefusalRequired) {
+        if (history.lastAcceptedSendTimeMillis >= 0 && isRefusalRequired) {
             findings.addViolation(
                     Check.SETTLED_COINS_ACCEPTED,
                     "spend %s was accepted %d ms after the receipt of a conflicting certificate",
                     history.spend.id(),
-                    delayMs);
+                    delayMillis);
         }
     }
 
     private void checkFinalReversal(SpendEvents history) {
-        if (history.lastAcceptedSendTimeMs >= history.finalReversalTimeMs
+        if (history.lastAcceptedSendTimeMillis >= history.finalReversalTimeMillis
                 && context.committees().isWithinFaultBound(history.committee)) {
             findings.addViolation(
                     Check.REVERSED_SPEND_ACCEPTED,
                     "a submission of spend %s that was sent %d ms after its final reversal was accepted",
                     history.spend.id(),
-                    history.lastAcceptedSendTimeMs - history.finalReversalTimeMs);
+                    history.lastAcceptedSendTimeMillis - history.finalReversalTimeMillis);
         }
     }
 
@@ -111,8 +111,8 @@ final class AcceptanceChecker {
         long convictedMask = 0;
         List<Bytes32> operators = history.committee.operators();
         for (int member = 0; member < operators.size(); member++) {
-            long convictionTimeMs = context.evidence().getGatewayConvictionTimeMs(operators.get(member));
-            if (convictionTimeMs <= history.firstSendTimeMs - CONVICTION_WRITE_MS) {
+            long convictionTimeMillis = context.evidence().getGatewayConvictionTimeMillis(operators.get(member));
+            if (convictionTimeMillis <= history.firstSendTimeMillis - CONVICTION_WRITE_MILLIS) {
                 convictedMask |= 1L << member;
             }
         }

@@ -83,7 +83,7 @@ final class BucketHistory {
             case SUBMISSION -> addSubmission(history, fields.getLong(), fields.get() == 1);
             case FINAL_REVERSAL -> {
                 history.hasReversalReceipt = true;
-                history.finalReversalTimeMs = Math.min(history.finalReversalTimeMs, fields.getLong());
+                history.finalReversalTimeMillis = Math.min(history.finalReversalTimeMillis, fields.getLong());
             }
             case REVERSAL_RECEIPT -> history.hasReversalReceipt = true;
             case REFUND -> {
@@ -99,12 +99,12 @@ final class BucketHistory {
         SenderKind sender = tap.sender();
         long voterMask = tap.voterMask();
         history.hasTap = true;
-        history.addShownVotes(voterMask, tap.timeMs());
+        history.addShownVotes(voterMask, tap.timeMillis());
         findings.addCount("taps", 1);
         if (tap.outcome() != TapOutcome.ACCEPTED) {
             if (sender == SenderKind.HONEST && tap.outcome() != TapOutcome.PENDING) {
                 history.hasFailedHonestTap = true;
-                history.failureTimeMs = Math.max(history.failureTimeMs, tap.timeMs());
+                history.failureTimeMillis = Math.max(history.failureTimeMillis, tap.timeMillis());
             }
             return;
         }
@@ -145,16 +145,16 @@ final class BucketHistory {
         boolean refused = fields.get() == 1;
         // The first version of the record ends here.
         if (fields.hasRemaining() && !refused) {
-            history.receiptTimeMs = Math.min(history.receiptTimeMs, fields.getLong());
+            history.receiptTimeMillis = Math.min(history.receiptTimeMillis, fields.getLong());
         }
         history.isReceiptRefusal = refused && (history.receiptHeight < 0 || history.isReceiptRefusal);
         history.receiptHeight = getEarlierHeight(history.receiptHeight, height);
     }
 
-    private static void addSubmission(SpendEvents history, long sendTimeMs, boolean accepted) {
-        history.firstSendTimeMs = Math.min(history.firstSendTimeMs, sendTimeMs);
+    private static void addSubmission(SpendEvents history, long sendTimeMillis, boolean accepted) {
+        history.firstSendTimeMillis = Math.min(history.firstSendTimeMillis, sendTimeMillis);
         if (accepted) {
-            history.lastAcceptedSendTimeMs = Math.max(history.lastAcceptedSendTimeMs, sendTimeMs);
+            history.lastAcceptedSendTimeMillis = Math.max(history.lastAcceptedSendTimeMillis, sendTimeMillis);
         }
     }
 

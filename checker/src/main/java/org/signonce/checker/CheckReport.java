@@ -1,5 +1,6 @@
 package org.signonce.checker;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +22,7 @@ public record CheckReport(
         long doubleCertificates,
         long reclaims,
         long reversals,
-        long maxEvidenceDelayMs,
+        @JsonProperty("max_evidence_delay_ms") long maxEvidenceDelayMillis,
         Map<String, Long> counts,
         Map<Integer, List<Long>> creditImbalances) {
 

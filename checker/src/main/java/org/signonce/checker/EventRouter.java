@@ -116,7 +116,7 @@ final class EventRouter {
         int committeeId = SpendFields.peekCommitteeId(HistoryReader.readByteString(fields));
         TapRecord tap = TapRecord.read(fields);
         if (tap.sender() == SenderKind.HONEST && tap.outcome() != TapOutcome.ABORTED) {
-            context.deadlines().addHonestTap(committeeId, tap.timeMs(), tap.outcome() == TapOutcome.ACCEPTED);
+            context.deadlines().addHonestTap(committeeId, tap.timeMillis(), tap.outcome() == TapOutcome.ACCEPTED);
         }
     }
 

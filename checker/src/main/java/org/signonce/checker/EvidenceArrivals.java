@@ -18,44 +18,44 @@ final class EvidenceArrivals {
 
     private record Equivocation(Bytes32 operator, Set<Bytes32> spendIds) {}
 
-    private final Map<Equivocation, Long> timesMs = new ConcurrentHashMap<>();
+    private final Map<Equivocation, Long> timesMillis = new ConcurrentHashMap<>();
     private final Map<Bytes32, Integer> entryCounts = new ConcurrentHashMap<>();
-    private final Map<Bytes32, Long> gatewayConvictionTimesMs = new ConcurrentHashMap<>();
-    private final LongAccumulator firstConvictionTimeMs = new LongAccumulator(Math::min, NEVER);
+    private final Map<Bytes32, Long> gatewayConvictionTimesMillis = new ConcurrentHashMap<>();
+    private final LongAccumulator firstConvictionTimeMillis = new LongAccumulator(Math::min, NEVER);
     private final Queue<String> invalidEvidence = new ConcurrentLinkedQueue<>();
 
-    void addEvidence(SpendFields first, SpendFields second, Bytes32 operator, boolean verified, long timeMs) {
+    void addEvidence(SpendFields first, SpendFields second, Bytes32 operator, boolean verified, long timeMillis) {
         if (!verified || !first.conflictsWith(second)) {
             invalidEvidence.add("spends %s and %s against operator %s".formatted(first.id(), second.id(), operator));
             return;
         }
-        firstConvictionTimeMs.accumulate(timeMs);
+        firstConvictionTimeMillis.accumulate(timeMillis);
         Equivocation equivocation = new Equivocation(operator, Set.of(first.id(), second.id()));
-        if (timesMs.putIfAbsent(equivocation, timeMs) == null) {
+        if (timesMillis.putIfAbsent(equivocation, timeMillis) == null) {
             entryCounts.merge(operator, 1, Integer::sum);
         } else {
-            timesMs.merge(equivocation, timeMs, Math::min);
+            timesMillis.merge(equivocation, timeMillis, Math::min);
         }
     }
 
-    void addGatewayConviction(Bytes32 operator, long timeMs) {
-        gatewayConvictionTimesMs.merge(operator, timeMs, Math::min);
-        firstConvictionTimeMs.accumulate(timeMs);
+    void addGatewayConviction(Bytes32 operator, long timeMillis) {
+        gatewayConvictionTimesMillis.merge(operator, timeMillis, Math::min);
+        firstConvictionTimeMillis.accumulate(timeMillis);
     }
 
     /** Returns when every gateway had reported the conviction of {@code operator}, or {@link #NEVER}. */
-    long getGatewayConvictionTimeMs(Bytes32 operator) {
-        return gatewayConvictionTimesMs.getOrDefault(operator, NEVER);
+    long getGatewayConvictionTimeMillis(Bytes32 operator) {
+        return gatewayConvictionTimesMillis.getOrDefault(operator, NEVER);
     }
 
     /** Returns when a feed or the gateways first showed any operator as convicted, or {@link #NEVER}. */
-    long getFirstConvictionTimeMs() {
-        return firstConvictionTimeMs.get();
+    long getFirstConvictionTimeMillis() {
+        return firstConvictionTimeMillis.get();
     }
 
     /** Returns when evidence of these two votes first arrived, or {@link #NEVER}. */
-    long getEvidenceTimeMs(Bytes32 operator, Bytes32 firstSpendId, Bytes32 secondSpendId) {
-        return timesMs.getOrDefault(new Equivocation(operator, Set.of(firstSpendId, secondSpendId)), NEVER);
+    long getEvidenceTimeMillis(Bytes32 operator, Bytes32 firstSpendId, Bytes32 secondSpendId) {
+        return timesMillis.getOrDefault(new Equivocation(operator, Set.of(firstSpendId, secondSpendId)), NEVER);
     }
 
     /** Returns whether a feed may have stopped storing evidence against this long-convicted operator. */
@@ -65,7 +65,7 @@ final class EvidenceArrivals {
 
     void checkEvidence(CommitteeTable committees, Findings findings) {
         findings.addCount("max_convicted_operators", entryCounts.size());
-        findings.addCount("max_evidence_records", timesMs.size());
+        findings.addCount("max_evidence_records", timesMillis.size());
         invalidEvidence.forEach(text -> findings.addViolation(Check.EVIDENCE_FALSE, "invalid evidence: %s", text));
         for (Bytes32 operator : entryCounts.keySet()) {
             if (!committees.isEquivocator(operator)) {

@@ -126,8 +126,8 @@ final class LedgerChecker {
         if (!header.previousHash().equals(expectedPrevious)) {
             findings.addViolation(Check.BROKEN_CHAIN, "batch %d: previousHash is not the preceding header", height);
         }
-        if (header.timeMs() != facts.getLedgerTimeMs(height)) {
-            findings.addViolation(Check.BROKEN_CHAIN, "batch %d has timeMs=%d", height, header.timeMs());
+        if (header.timeMillis() != facts.getLedgerTimeMillis(height)) {
+            findings.addViolation(Check.BROKEN_CHAIN, "batch %d has timeMillis=%d", height, header.timeMillis());
         }
         if (!batch.isSignedBy(Bytes32.parseHex(facts.ledgerKey()))) {
             findings.addViolation(Check.BROKEN_CHAIN, "batch %d: the ledger's signature is invalid", height);

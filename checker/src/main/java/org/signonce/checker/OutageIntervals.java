@@ -5,15 +5,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The closed time intervals of injected faults. Thread-safe. */
 final class OutageIntervals {
-    private record Outage(long startMs, long endMs) {}
+    private record Outage(long startMillis, long endMillis) {}
 
     private final Queue<Outage> outages = new ConcurrentLinkedQueue<>();
 
-    void addOutage(long startMs, long endMs) {
-        outages.add(new Outage(startMs, endMs));
+    void addOutage(long startMillis, long endMillis) {
+        outages.add(new Outage(startMillis, endMillis));
     }
 
-    boolean overlaps(long startMs, long endMs) {
-        return outages.stream().anyMatch(outage -> outage.startMs <= endMs && startMs <= outage.endMs);
+    boolean overlaps(long startMillis, long endMillis) {
+        return outages.stream().anyMatch(outage -> outage.startMillis <= endMillis && startMillis <= outage.endMillis);
     }
 }

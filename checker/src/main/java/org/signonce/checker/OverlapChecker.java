@@ -9,7 +9,7 @@ import org.signonce.checker.wire.Bytes32;
 
 /** Finds every pair of conflicting spends in one bucket and checks P1 and P2 on it. */
 final class OverlapChecker {
-    private static final long EVIDENCE_DEADLINE_MS = 5_000;
+    private static final long EVIDENCE_DEADLINE_MILLIS = 5_000;
 
     private final CheckContext context;
     private final Findings findings;
@@ -74,7 +74,8 @@ final class OverlapChecker {
 
     private static void addConflict(SpendEvents history, SpendEvents conflicting) {
         if (conflicting.hasConsumedInputs() || conflicting.partlyPaidAmount > 0) {
-            history.conflictReceiptTimeMs = Math.min(history.conflictReceiptTimeMs, conflicting.receiptTimeMs);
+            history.conflictReceiptTimeMillis =
+                    Math.min(history.conflictReceiptTimeMillis, conflicting.receiptTimeMillis);
         }
     }
 
@@ -104,17 +105,18 @@ final class OverlapChecker {
     }
 
     private void checkEvidenceDelay(SpendEvents first, SpendEvents second, int member) {
-        long shownTimeMs = Math.max(first.getShownTimeMs(member), second.getShownTimeMs(member));
-        if (shownTimeMs == EvidenceArrivals.NEVER) {
+        long shownTimeMillis = Math.max(first.getShownTimeMillis(member), second.getShownTimeMillis(member));
+        if (shownTimeMillis == EvidenceArrivals.NEVER) {
             return;
         }
         findings.addCount("equivocations_shown", 1);
         Bytes32 operator = first.committee.operators().get(member);
-        long evidenceTimeMs = context.evidence().getEvidenceTimeMs(operator, first.spend.id(), second.spend.id());
-        if (evidenceTimeMs == EvidenceArrivals.NEVER && context.evidence().isFeedFull(operator)) {
+        long evidenceTimeMillis =
+                context.evidence().getEvidenceTimeMillis(operator, first.spend.id(), second.spend.id());
+        if (evidenceTimeMillis == EvidenceArrivals.NEVER && context.evidence().isFeedFull(operator)) {
             return;
         }
-        if (evidenceTimeMs == EvidenceArrivals.NEVER) {
+        if (evidenceTimeMillis == EvidenceArrivals.NEVER) {
             findings.addViolation(
                     Check.EVIDENCE_MISSING,
                     "no evidence shows that operator %s signed %s and %s",
@@ -123,16 +125,16 @@ final class OverlapChecker {
                     second.spend.id());
             return;
         }
-        long delayMs = Math.max(0, evidenceTimeMs - shownTimeMs);
-        findings.addCount("max_evidence_delay_ms", delayMs);
-        if (delayMs > EVIDENCE_DEADLINE_MS) {
+        long delayMillis = Math.max(0, evidenceTimeMillis - shownTimeMillis);
+        findings.addCount("max_evidence_delay_ms", delayMillis);
+        if (delayMillis > EVIDENCE_DEADLINE_MILLIS) {
             findings.addViolation(
                     Check.EVIDENCE_LATE,
                     "evidence that operator %s signed %s and %s took %d ms",
                     operator,
                     first.spend.id(),
                     second.spend.id(),
-                    delayMs);
+                    delayMillis);
         }
     }
 }

@@ -18,40 +18,40 @@ final class ReturnDeadlines {
 
     private static final int BATCH_COUNT = 2;
     /** A call that a fault swallowed is repeated only after its timeout of up to 10 s, however short the batches are. */
-    private static final long MIN_AVAILABLE_MS = 15_000;
+    private static final long MIN_AVAILABLE_MILLIS = 15_000;
     /** A committee is unavailable in a second in which more than one in this many honest taps failed. */
     private static final int TAPS_PER_TOLERATED_FAILURE = 100;
     /** A committee that returns more taps per second than this is working off a backlog at its capacity. */
     private static final int BACKLOG_RETURNS_PER_SECOND = 2_000;
 
-    private final long intervalMs;
-    private final NavigableMap<Long, Long> sealTimesMs = new ConcurrentSkipListMap<>();
+    private final long intervalMillis;
+    private final NavigableMap<Long, Long> sealTimesMillis = new ConcurrentSkipListMap<>();
     private final OutageIntervals outages = new OutageIntervals();
     private final Map<Integer, CommitteeActivity> activities = new ConcurrentHashMap<>();
     private final Map<Integer, List<AvailableBatch>> availableBatches = new ConcurrentHashMap<>();
 
-    private record AvailableBatch(long height, long startMs, boolean hasBacklog) {}
+    private record AvailableBatch(long height, long startMillis, boolean hasBacklog) {}
 
     private record TapCounts(LongAdder total, LongAdder failed) {}
 
     private record CommitteeActivity(Map<Long, TapCounts> tapsBySecond, Map<Long, LongAdder> returnsByHeight) {}
 
     ReturnDeadlines(NetworkFacts facts) {
-        this.intervalMs = facts.batchIntervalMs();
+        this.intervalMillis = facts.batchIntervalMillis();
     }
 
-    void addSeal(long height, long timeMs) {
-        sealTimesMs.merge(height, timeMs, Math::min);
+    void addSeal(long height, long timeMillis) {
+        sealTimesMillis.merge(height, timeMillis, Math::min);
     }
 
-    void addOutage(long startMs, long endMs) {
-        outages.addOutage(startMs, endMs);
+    void addOutage(long startMillis, long endMillis) {
+        outages.addOutage(startMillis, endMillis);
     }
 
-    void addHonestTap(int committeeId, long timeMs, boolean isAccepted) {
+    void addHonestTap(int committeeId, long timeMillis, boolean isAccepted) {
         TapCounts counts = getActivity(committeeId)
                 .tapsBySecond
-                .computeIfAbsent(timeMs / 1_000, _ -> new TapCounts(new LongAdder(), new LongAdder()));
+                .computeIfAbsent(timeMillis / 1_000, _ -> new TapCounts(new LongAdder(), new LongAdder()));
         counts.total.increment();
         counts.failed.add(isAccepted ? 0 : 1);
     }
@@ -63,14 +63,16 @@ final class ReturnDeadlines {
                 .increment();
     }
 
-    /** Returns the deadline's height for a tap that failed at {@code timeMs}, or {@link #NO_DEADLINE}. */
-    long findDeadline(int committeeId, long timeMs, boolean countsBacklogBatches) {
-        if (timeMs == 0) {
+    /** Returns the deadline's height for a tap that failed at {@code timeMillis}, or {@link #NO_DEADLINE}. */
+    long findDeadline(int committeeId, long timeMillis, boolean countsBacklogBatches) {
+        if (timeMillis == 0) {
             return NO_DEADLINE;
         }
-        long remainingCount = Math.max(BATCH_COUNT, Math.ceilDiv(MIN_AVAILABLE_MS, intervalMs));
+        long remainingCount = Math.max(BATCH_COUNT, Math.ceilDiv(MIN_AVAILABLE_MILLIS, intervalMillis));
         for (AvailableBatch batch : availableBatches.computeIfAbsent(committeeId, this::listAvailableBatches)) {
-            if (batch.startMs >= timeMs && (countsBacklogBatches || !batch.hasBacklog) && --remainingCount == 0) {
+            if (batch.startMillis >= timeMillis
+                    && (countsBacklogBatches || !batch.hasBacklog)
+                    && --remainingCount == 0) {
                 return batch.height;
             }
         }
@@ -80,25 +82,26 @@ final class ReturnDeadlines {
     private List<AvailableBatch> listAvailableBatches(int committeeId) {
         CommitteeActivity activity = getActivity(committeeId);
         List<AvailableBatch> batches = new ArrayList<>();
-        sealTimesMs.forEach((height, endMs) -> {
-            Long startMs = sealTimesMs.get(height - 1);
-            if (startMs != null && isAvailable(activity, startMs, endMs)) {
+        sealTimesMillis.forEach((height, endMillis) -> {
+            Long startMillis = sealTimesMillis.get(height - 1);
+            if (startMillis != null && isAvailable(activity, startMillis, endMillis)) {
                 long returnCount = activity.returnsByHeight
                         .getOrDefault(height, new LongAdder())
                         .sum();
                 batches.add(new AvailableBatch(
-                        height, startMs, returnCount * 1_000 > BACKLOG_RETURNS_PER_SECOND * intervalMs));
+                        height, startMillis, returnCount * 1_000 > BACKLOG_RETURNS_PER_SECOND * intervalMillis));
             }
         });
         return batches;
     }
 
     /** A long batch means that the ledger stalled, and a short one that its start was observed late. */
-    private boolean isAvailable(CommitteeActivity activity, long startMs, long endMs) {
-        if (Math.abs(endMs - startMs - intervalMs) > intervalMs / 4 || outages.overlaps(startMs, endMs)) {
+    private boolean isAvailable(CommitteeActivity activity, long startMillis, long endMillis) {
+        if (Math.abs(endMillis - startMillis - intervalMillis) > intervalMillis / 4
+                || outages.overlaps(startMillis, endMillis)) {
             return false;
         }
-        for (long second = startMs / 1_000; second <= endMs / 1_000; second++) {
+        for (long second = startMillis / 1_000; second <= endMillis / 1_000; second++) {
             TapCounts counts = activity.tapsBySecond.get(second);
             if (counts != null && counts.failed.sum() * TAPS_PER_TOLERATED_FAILURE > counts.total.sum()) {
                 return false;

@@ -91,11 +91,12 @@ final class SettlementChecker {
         if (!hasExportedReceipt(history) || !history.hasQuorum()) {
             return false;
         }
-        long confirmedByMs = context.facts().getLedgerTimeMs(history.receiptHeight)
-                + context.facts().settlementMarginMs();
+        long confirmedByMillis = context.facts().getLedgerTimeMillis(history.receiptHeight)
+                + context.facts().settlementMarginMillis();
         return history.spend.inputs().stream()
                 .map(range -> bucket.getLock(range.lockId()).lock)
-                .allMatch(lock -> lock != null && confirmedByMs <= lock.terms().fallbackTimeMs());
+                .allMatch(lock ->
+                        lock != null && confirmedByMillis <= lock.terms().fallbackTimeMillis());
     }
 
     /** The reversal's decision and the spend's outcome agree, whatever the terminal decided. */
@@ -169,7 +170,7 @@ final class SettlementChecker {
     /** An honest shopper's money is back before the run ends, and by the deadline if the history gives one. */
     private void checkReturn(SpendEvents history) {
         SpendFields spend = history.spend;
-        long deadline = context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMs, false);
+        long deadline = context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMillis, false);
         if (!history.hasConsumedInputs()) {
             if (!isExpiring(spend, Math.min(deadline, context.ledger().getLastHeight()))) {
                 findings.addViolation(
@@ -198,17 +199,19 @@ final class SettlementChecker {
                     history.reversalHeight,
                     returnHeight,
                     deadline);
-        } else if (returnHeight > context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMs, true)) {
+        } else if (returnHeight
+                > context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMillis, true)) {
             findings.addCount("failed_honest_taps_delayed_by_backlog", 1);
         }
     }
 
     /** Guarantors do not vote within the settlement margin, so such a spend's coins return with the reclaim. */
     private boolean isExpiring(SpendFields spend, long height) {
-        long limitMs = context.facts().getLedgerTimeMs(height) + context.facts().settlementMarginMs();
+        long limitMillis =
+                context.facts().getLedgerTimeMillis(height) + context.facts().settlementMarginMillis();
         return spend.inputs().stream()
                 .map(range -> bucket.getLock(range.lockId()).lock)
-                .anyMatch(lock -> lock != null && lock.terms().fallbackTimeMs() < limitMs);
+                .anyMatch(lock -> lock != null && lock.terms().fallbackTimeMillis() < limitMillis);
     }
 
     private void checkLock(Bytes32 lockId, LockEvents history) {
@@ -240,8 +243,8 @@ final class SettlementChecker {
         if (bucket.recordedOwners.contains(lock.terms().owner())) {
             findings.addCount("reclaims", 1);
         }
-        if (context.facts().getLedgerTimeMs(history.reclaimHeight)
-                < lock.terms().fallbackTimeMs()) {
+        if (context.facts().getLedgerTimeMillis(history.reclaimHeight)
+                < lock.terms().fallbackTimeMillis()) {
             findings.addViolation(
                     Check.RECLAIM_EARLY,
                     "lock %s was reclaimed in batch %d, before its fallback time",

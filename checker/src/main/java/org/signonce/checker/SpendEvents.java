@@ -18,7 +18,7 @@ final class SpendEvents {
     /** A terminal ended a tap without accepting it, and is known to have reversed it or to be obliged to. */
     boolean hasFailedHonestTap;
 
-    long failureTimeMs;
+    long failureTimeMillis;
 
     boolean hasReversalReceipt;
     boolean isRefundRequested;
@@ -26,22 +26,22 @@ final class SpendEvents {
     long receiptHeight = -1;
     boolean isReceiptRefusal;
     /** When a client first held a receipt that took the certificate. */
-    long receiptTimeMs = EvidenceArrivals.NEVER;
-    /** The earliest {@link #receiptTimeMs} among the conflicting spends that consumed their inputs. */
-    long conflictReceiptTimeMs = EvidenceArrivals.NEVER;
+    long receiptTimeMillis = EvidenceArrivals.NEVER;
+    /** The earliest {@link #receiptTimeMillis} among the conflicting spends that consumed their inputs. */
+    long conflictReceiptTimeMillis = EvidenceArrivals.NEVER;
 
-    long firstSendTimeMs = EvidenceArrivals.NEVER;
+    long firstSendTimeMillis = EvidenceArrivals.NEVER;
     /** When the last submission that a gateway accepted was sent, or -1. */
-    long lastAcceptedSendTimeMs = -1;
+    long lastAcceptedSendTimeMillis = -1;
 
-    long finalReversalTimeMs = EvidenceArrivals.NEVER;
+    long finalReversalTimeMillis = EvidenceArrivals.NEVER;
     /** The votes of the certificate that a gateway accepted, or 0 if unknown. */
     long acceptedVoterMask;
 
     /** The members that are known to have signed, from any source. */
     long voterMask;
     /** By member index, when its vote first reached an honest party; null until one is recorded. */
-    private long @Nullable [] shownTimesMs;
+    private long @Nullable [] shownTimesMillis;
 
     @Nullable
     SpendOutcome outcome;
@@ -65,28 +65,28 @@ final class SpendEvents {
         this.committee = committee;
     }
 
-    void addShownVotes(long shownMask, long timeMs) {
+    void addShownVotes(long shownMask, long timeMillis) {
         voterMask |= shownMask;
         if (shownMask == 0) {
             return;
         }
-        if (shownTimesMs == null) {
-            shownTimesMs = new long[committee.operators().size()];
-            Arrays.fill(shownTimesMs, EvidenceArrivals.NEVER);
+        if (shownTimesMillis == null) {
+            shownTimesMillis = new long[committee.operators().size()];
+            Arrays.fill(shownTimesMillis, EvidenceArrivals.NEVER);
         }
-        for (int member = 0; member < shownTimesMs.length; member++) {
+        for (int member = 0; member < shownTimesMillis.length; member++) {
             if ((shownMask >>> member & 1) == 1) {
-                shownTimesMs[member] = Math.min(shownTimesMs[member], timeMs);
+                shownTimesMillis[member] = Math.min(shownTimesMillis[member], timeMillis);
             }
         }
     }
 
-    long getShownTimeMs(int memberIndex) {
-        return shownTimesMs == null ? EvidenceArrivals.NEVER : shownTimesMs[memberIndex];
+    long getShownTimeMillis(int memberIndex) {
+        return shownTimesMillis == null ? EvidenceArrivals.NEVER : shownTimesMillis[memberIndex];
     }
 
     boolean hasSubmission() {
-        return firstSendTimeMs != EvidenceArrivals.NEVER;
+        return firstSendTimeMillis != EvidenceArrivals.NEVER;
     }
 
     boolean hasQuorum() {
@@ -98,7 +98,7 @@ final class SpendEvents {
     }
 
     boolean isClaim() {
-        return outcome == SpendOutcome.CLAIMED || outcome == SpendOutcome.CLAIM_VOIDED;
+        return outcome != null && !outcome.consumesInputs();
     }
 
     /** Returns what the payee received from the locks. */

@@ -5,7 +5,7 @@ import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
 
 /** The fields of a tap record that follow its spend. */
-record TapRecord(long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMs) {
+record TapRecord(long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMillis) {
     private static final SenderKind[] SENDER_KINDS = SenderKind.values();
     private static final TapOutcome[] TAP_OUTCOMES = TapOutcome.values();
 

@@ -22,8 +22,8 @@ class HistoryCheckerAcceptanceTest extends HistoryMutation {
         history.writer.recordEvidence(paid.bytes(), conflicting.bytes(), getOperatorKey(2), true, 20_000);
     }
 
-    private void acceptConflictingSpend(long sendTimeMs) {
-        history.writer.recordSubmission(conflicting.bytes(), sendTimeMs, true);
+    private void acceptConflictingSpend(long sendTimeMillis) {
+        history.writer.recordSubmission(conflicting.bytes(), sendTimeMillis, true);
         history.recordTap(conflicting, TapOutcome.ACCEPTED);
         history.settleSpend(conflicting, CLAIMED, SECOND_QUORUM);
     }
@@ -73,8 +73,8 @@ class HistoryCheckerAcceptanceTest extends HistoryMutation {
 
         @ParameterizedTest
         @CsvSource({"19999, 1", "20000, 0"})
-        void countsARefusalByWhetherAConvictionPrecededIt(long sendTimeMs, long expectedCount) throws Exception {
-            history.writer.recordSubmission(conflicting.bytes(), sendTimeMs, false);
+        void countsARefusalByWhetherAConvictionPrecededIt(long sendTimeMillis, long expectedCount) throws Exception {
+            history.writer.recordSubmission(conflicting.bytes(), sendTimeMillis, false);
             Map<String, Long> counts = expectViolations().counts();
             assertThat(counts).containsEntry("settled_coin_submissions", 1L);
             assertThat(counts.getOrDefault("settled_coin_submissions_before_conviction", 0L))
@@ -122,11 +122,11 @@ class HistoryCheckerAcceptanceTest extends HistoryMutation {
     @ParameterizedTest
     @CsvSource({"11000, 7, true", "10999, 7, false", "11000, 15, false", "11000, 11, false"})
     void reportsAQuorumThatNeedsAVoteWhoseConvictionTheGatewaysKnew(
-            long sendTimeMs, long voterMask, boolean isViolation) throws Exception {
+            long sendTimeMillis, long voterMask, boolean isViolation) throws Exception {
         history.writer.recordGatewayConviction(getOperatorKey(2), 10_000);
-        history.writer.recordSubmission(next.bytes(), sendTimeMs, true);
+        history.writer.recordSubmission(next.bytes(), sendTimeMillis, true);
         history.writer.recordTap(
-                next.bytes(), next.amount(), SenderKind.CHEATING, TapOutcome.ACCEPTED, voterMask, sendTimeMs);
+                next.bytes(), next.amount(), SenderKind.CHEATING, TapOutcome.ACCEPTED, voterMask, sendTimeMillis);
         history.settleSpend(next, SETTLED, voterMask);
         expectViolationIf(isViolation, Check.CONVICTED_VOTE_ACCEPTED);
     }

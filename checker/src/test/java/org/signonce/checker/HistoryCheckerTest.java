@@ -92,7 +92,7 @@ class HistoryCheckerTest extends HistoryMutation {
             history.writer.recordEvidence(conflicting.bytes(), paid.bytes(), getOperatorKey(2), true, 15_000);
             CheckReport report = expectViolations();
             assertThat(report.doubleCertificates()).isEqualTo(1);
-            assertThat(report.maxEvidenceDelayMs()).isEqualTo(5_000);
+            assertThat(report.maxEvidenceDelayMillis()).isEqualTo(5_000);
             assertThat(report.claimedValue()).isEqualTo(50);
             assertThat(report.unpaidValue()).isEqualTo(50);
         }

@@ -56,11 +56,11 @@ final class TestHistory {
                         TestLedger.NETWORK_ID.toString(),
                         ledger.getKeyHex(),
                         0,
-                        TestLedger.INTERVAL_MS,
+                        TestLedger.INTERVAL_MILLIS,
                         confirmationDepth,
-                        (confirmationDepth + 1) * TestLedger.INTERVAL_MS,
+                        (confirmationDepth + 1) * TestLedger.INTERVAL_MILLIS,
                         ledger.rulesHeight,
-                        WINDOW_BATCHES * TestLedger.INTERVAL_MS,
+                        WINDOW_BATCHES * TestLedger.INTERVAL_MILLIS,
                         1,
                         List.of(new NetworkFacts.CommitteeFacts(0, 3, operatorKeys)))
                 .writeTo(directory);
@@ -84,7 +84,7 @@ final class TestHistory {
         ledger.addEntry(2, createHash(), owner, amount);
         ledger.addEntry(4, operationId, owner, amount, 1);
         Bytes32 fundingId = hasher.computeHash("ledger/funding", ByteBuffer.wrap(encodeFields(operationId, 0)));
-        byte[] lock = encodeFields(1, owner, 0, fallbackHeight * TestLedger.INTERVAL_MS, amount, fundingId);
+        byte[] lock = encodeFields(1, owner, 0, fallbackHeight * TestLedger.INTERVAL_MILLIS, amount, fundingId);
         ledger.addEntry(33, lock);
         return new TestLock(
                 owner, LockFields.read(ByteBuffer.wrap(lock), hasher).id());
@@ -105,8 +105,8 @@ final class TestHistory {
         recordTap(spend, outcome, 0);
     }
 
-    void recordTap(TestSpend spend, TapOutcome outcome, long timeMs) {
-        writer.recordTap(spend.bytes(), spend.amount(), SenderKind.HONEST, outcome, 0, timeMs);
+    void recordTap(TestSpend spend, TapOutcome outcome, long timeMillis) {
+        writer.recordTap(spend.bytes(), spend.amount(), SenderKind.HONEST, outcome, 0, timeMillis);
     }
 
     void settleSpend(TestSpend spend, int outcome, long voterMask) {

@@ -23,7 +23,7 @@ import org.signonce.checker.wire.LedgerEntry;
 /** Seals whatever entries a test adds, right or wrong, into signed batches of one partition. */
 final class TestLedger {
     static final Bytes32 NETWORK_ID = new Bytes32(1, 2, 3, 4);
-    static final long INTERVAL_MS = 10_000;
+    static final long INTERVAL_MILLIS = 10_000;
 
     private final DomainHasher hasher = new DomainHasher(NETWORK_ID);
     private final KeyPair keyPair;
@@ -97,8 +97,8 @@ final class TestLedger {
 
     private void addHeader(Bytes32 lockRoot, byte[] summaries) throws GeneralSecurityException {
         Bytes32 contentRoot = hasher.computeHash("ledger/content", ByteBuffer.wrap(summaries));
-        byte[] header =
-                encodeFields(1, getOpenHeight(), getOpenHeight() * INTERVAL_MS, previousHash, lockRoot, contentRoot);
+        byte[] header = encodeFields(
+                1, getOpenHeight(), getOpenHeight() * INTERVAL_MILLIS, previousHash, lockRoot, contentRoot);
         previousHash = hasher.computeHash("header", ByteBuffer.wrap(header));
         Signature signer = Signature.getInstance("Ed25519");
         signer.initSign(keyPair.getPrivate());

@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * whose records may be in any order. Methods are thread-safe; use one writer per load thread to avoid contention.
  *
  * <p>Every {@code spend} is the wire encoding of a spend without the owner's signature, every key is in its wire
- * encoding, and every {@code timeMs} is the load generator's unskewed Unix time. A {@code receiptHeight} is the height
+ * encoding, and every {@code timeMillis} is the load generator's unskewed Unix time. A {@code receiptHeight} is the height
  * that the ledger's receipt names. A record is {@code (byte type, int length, fields)}; a byte string is {@code (int
  * length, bytes)}.
  */
@@ -31,56 +31,56 @@ public final class HistoryWriter implements AutoCloseable {
      *
      * @param price the amount that the terminal requested
      * @param voterMask the committee members whose votes the receiver reported, or 0 if unknown
-     * @param timeMs when the tap ended, or 0 if unknown; a failed tap must then be returned only by the end of the run
+     * @param timeMillis when the tap ended, or 0 if unknown; a failed tap must then be returned only by the end of the run
      */
     public synchronized void recordTap(
-            byte[] spend, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMs) {
+            byte[] spend, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMillis) {
         beginRecord(RecordType.TAP, 26, spend)
                 .putLong(price)
                 .put((byte) sender.ordinal())
                 .put((byte) outcome.ordinal())
                 .putLong(voterMask)
-                .putLong(timeMs);
+                .putLong(timeMillis);
     }
 
     /** Records a verified vote that a client received outside a tap. */
-    public synchronized void recordVote(byte[] spend, byte[] operatorKey, long timeMs) {
-        beginRecord(RecordType.VOTE, 8, spend, operatorKey).putLong(timeMs);
+    public synchronized void recordVote(byte[] spend, byte[] operatorKey, long timeMillis) {
+        beginRecord(RecordType.VOTE, 8, spend, operatorKey).putLong(timeMillis);
     }
 
     /** Records an operator's answer to a spend that conflicts with one that it signed. */
-    public synchronized void recordProbe(byte[] spend, byte[] operatorKey, boolean voted, long timeMs) {
+    public synchronized void recordProbe(byte[] spend, byte[] operatorKey, boolean voted, long timeMillis) {
         beginRecord(RecordType.PROBE, 9, spend, operatorKey)
                 .put((byte) (voted ? 1 : 0))
-                .putLong(timeMs);
+                .putLong(timeMillis);
     }
 
-    /** Records that the votes in {@code voterMask} reached a gateway, a watchtower or the ledger at {@code timeMs}. */
-    public synchronized void recordCertificate(byte[] spend, long voterMask, long timeMs) {
-        beginRecord(RecordType.CERTIFICATE, 16, spend).putLong(voterMask).putLong(timeMs);
+    /** Records that the votes in {@code voterMask} reached a gateway, a watchtower or the ledger at {@code timeMillis}. */
+    public synchronized void recordCertificate(byte[] spend, long voterMask, long timeMillis) {
+        beginRecord(RecordType.CERTIFICATE, 16, spend).putLong(voterMask).putLong(timeMillis);
     }
 
     /** Records the ledger's receipt for a certificate that a client submitted itself, and when the receipt arrived. */
-    public synchronized void recordSpendReceipt(byte[] spend, long receiptHeight, boolean refused, long timeMs) {
+    public synchronized void recordSpendReceipt(byte[] spend, long receiptHeight, boolean refused, long timeMillis) {
         beginRecord(RecordType.SPEND_RECEIPT, 17, spend)
                 .putLong(receiptHeight)
                 .put((byte) (refused ? 1 : 0))
-                .putLong(timeMs);
+                .putLong(timeMillis);
     }
 
     /** Records one request to a gateway to accept {@code spend}. A spend has this record for all its requests or none. */
-    public synchronized void recordSubmission(byte[] spend, long sendTimeMs, boolean accepted) {
-        beginRecord(RecordType.SUBMISSION, 9, spend).putLong(sendTimeMs).put((byte) (accepted ? 1 : 0));
+    public synchronized void recordSubmission(byte[] spend, long sendTimeMillis, boolean accepted) {
+        beginRecord(RecordType.SUBMISSION, 9, spend).putLong(sendTimeMillis).put((byte) (accepted ? 1 : 0));
     }
 
     /** Records a gateway's answer that a reversal is final, which no later submission may contradict. */
-    public synchronized void recordFinalReversal(byte[] spend, long timeMs) {
-        beginRecord(RecordType.FINAL_REVERSAL, 8, spend).putLong(timeMs);
+    public synchronized void recordFinalReversal(byte[] spend, long timeMillis) {
+        beginRecord(RecordType.FINAL_REVERSAL, 8, spend).putLong(timeMillis);
     }
 
     /** Records that a terminal learned that its reversal has a receipt. */
-    public synchronized void recordReversalReceipt(byte[] spend, long timeMs) {
-        beginRecord(RecordType.REVERSAL_RECEIPT, 8, spend).putLong(timeMs);
+    public synchronized void recordReversalReceipt(byte[] spend, long timeMillis) {
+        beginRecord(RecordType.REVERSAL_RECEIPT, 8, spend).putLong(timeMillis);
     }
 
     /** Records that a merchant asked to refund an accepted payment in full, and whether that was acknowledged. */
@@ -95,10 +95,10 @@ public final class HistoryWriter implements AutoCloseable {
 
     /** Records evidence that an independent subscriber received, and whether its signatures verified. */
     public synchronized void recordEvidence(
-            byte[] firstSpend, byte[] secondSpend, byte[] operatorKey, boolean verified, long timeMs) {
+            byte[] firstSpend, byte[] secondSpend, byte[] operatorKey, boolean verified, long timeMillis) {
         beginRecord(RecordType.EVIDENCE, 9, firstSpend, secondSpend, operatorKey)
                 .put((byte) (verified ? 1 : 0))
-                .putLong(timeMs);
+                .putLong(timeMillis);
     }
 
     /** Records the answer to a request that every honest node must refuse. */
@@ -126,23 +126,23 @@ public final class HistoryWriter implements AutoCloseable {
     }
 
     /** Records when a client learned that the batch at {@code height} is sealed. */
-    public synchronized void recordSeal(long height, long timeMs) {
-        beginRecord(RecordType.SEAL, 16).putLong(height).putLong(timeMs);
+    public synchronized void recordSeal(long height, long timeMillis) {
+        beginRecord(RecordType.SEAL, 16).putLong(height).putLong(timeMillis);
     }
 
     /** Records a fault during which a quorum, a writable gateway or the ledger may have been unreachable. */
-    public synchronized void recordOutage(long startMs, long endMs) {
-        beginRecord(RecordType.OUTAGE, 16).putLong(startMs).putLong(endMs);
+    public synchronized void recordOutage(long startMillis, long endMillis) {
+        beginRecord(RecordType.OUTAGE, 16).putLong(startMillis).putLong(endMillis);
     }
 
     /** Records a fault during which a guarantor may have been unable to read the ledger. */
-    public synchronized void recordLedgerOutage(long startMs, long endMs) {
-        beginRecord(RecordType.LEDGER_OUTAGE, 16).putLong(startMs).putLong(endMs);
+    public synchronized void recordLedgerOutage(long startMillis, long endMillis) {
+        beginRecord(RecordType.LEDGER_OUTAGE, 16).putLong(startMillis).putLong(endMillis);
     }
 
-    /** Records that every gateway had reported this operator as convicted by {@code timeMs}. */
-    public synchronized void recordGatewayConviction(byte[] operatorKey, long timeMs) {
-        beginRecord(RecordType.GATEWAY_CONVICTION, 8, operatorKey).putLong(timeMs);
+    /** Records that every gateway had reported this operator as convicted by {@code timeMillis}. */
+    public synchronized void recordGatewayConviction(byte[] operatorKey, long timeMillis) {
+        beginRecord(RecordType.GATEWAY_CONVICTION, 8, operatorKey).putLong(timeMillis);
     }
 
     /** Completes the file. The checker rejects a file that was not closed. */

@@ -1,5 +1,6 @@
 package org.signonce.checker.history;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,12 +16,12 @@ import java.util.List;
 public record NetworkFacts(
         String networkId,
         String ledgerKey,
-        long genesisTimeMs,
-        long batchIntervalMs,
+        @JsonProperty("genesisTimeMs") long genesisTimeMillis,
+        @JsonProperty("batchIntervalMs") long batchIntervalMillis,
         int confirmationDepth,
-        long settlementMarginMs,
+        @JsonProperty("settlementMarginMs") long settlementMarginMillis,
         long rulesHeight,
-        long reversalWindowMs,
+        @JsonProperty("reversalWindowMs") long reversalWindowMillis,
         int ledgerPartitionCount,
         List<CommitteeFacts> committees) {
     private static final String FILE_NAME = "facts.json";
@@ -43,10 +44,10 @@ public record NetworkFacts(
 
     /** Returns a lower bound on the last batch of the reversal window of a payment in batch {@code height}. */
     public long getMinReleaseHeight(long height) {
-        return height + reversalWindowMs / batchIntervalMs;
+        return height + reversalWindowMillis / batchIntervalMillis;
     }
 
-    public long getLedgerTimeMs(long height) {
-        return genesisTimeMs + height * batchIntervalMs;
+    public long getLedgerTimeMillis(long height) {
+        return genesisTimeMillis + height * batchIntervalMillis;
     }
 }

@@ -24,7 +24,7 @@ public record BatchFields(
         Bytes32 summariesHash) {
     private static final String ED25519_KEY_INFO_PREFIX = "302a300506032b6570032100";
 
-    public record Header(long height, long timeMs, Bytes32 previousHash, Bytes32 lockRoot, Bytes32 contentRoot) {}
+    public record Header(long height, long timeMillis, Bytes32 previousHash, Bytes32 lockRoot, Bytes32 contentRoot) {}
 
     /** One partition's share of the batch. */
     public record Summary(

@@ -20,7 +20,10 @@ public sealed interface LedgerEntry {
         private static final List<SpendOutcome> VALUES = List.of(values());
 
         public boolean consumesInputs() {
-            return this != CLAIMED && this != CLAIM_VOIDED;
+            return switch (this) {
+                case SETTLED, SETTLED_TO_ACCOUNT, RETURNED -> true;
+                case CLAIMED, CLAIM_VOIDED -> false;
+            };
         }
     }
 

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 public record LockFields(Bytes32 id, Terms terms, long amount, Bytes32 fundingId) {
     private static final int VERSION = 1;
 
-    public record Terms(Bytes32 owner, int committeeId, long fallbackTimeMs) {
+    public record Terms(Bytes32 owner, int committeeId, long fallbackTimeMillis) {
         static Terms read(ByteBuffer input) {
             return new Terms(Bytes32.readKey(input), Wire.readIntVarint(input), Wire.readVarint(input));
         }

@@ -84,9 +84,9 @@ public final class BenchCommand implements Callable<Integer> {
         }
         Path directory = createRunDirectory();
         output.printProgress("The run's files are in " + directory);
-        Long startTimeMs = startTimeSeconds == null ? null : startTimeSeconds * 1_000;
+        Long startTimeMillis = startTimeSeconds == null ? null : startTimeSeconds * 1_000;
         WorkerResult result = BenchRun.runWorkload(
-                workload, new BenchOptions(directory, existingCluster, share, startTimeMs, output::printProgress));
+                workload, new BenchOptions(directory, existingCluster, share, startTimeMillis, output::printProgress));
         Path resultFile = directory.resolve("result.json");
         Json.write(resultFile, result);
         if (workerCount > 1) {

@@ -41,11 +41,11 @@ final class MergeCommand implements Callable<Integer> {
         List<WorkerResult> results = resultFiles.stream()
                 .map(file -> Json.read(file, WorkerResult.class))
                 .toList();
-        long startTimeMs = results.getFirst().startTimeMs();
-        long endTimeMs = startTimeMs + results.getFirst().seconds().size() * 1_000L;
+        long startTimeMillis = results.getFirst().startTimeMillis();
+        long endTimeMillis = startTimeMillis + results.getFirst().seconds().size() * 1_000L;
         List<ResourceUsage> nodeUsage = new ArrayList<>();
         for (Path file : usageFiles) {
-            nodeUsage.add(UsageLog.readInterval(file, startTimeMs, endTimeMs));
+            nodeUsage.add(UsageLog.readInterval(file, startTimeMillis, endTimeMillis));
         }
         List<FaultEvent> faults = faultFile == null ? List.of() : List.of(Json.read(faultFile, FaultEvent[].class));
         return BenchCommand.printReport(output, new ReportBuilder(results).buildReport(nodeUsage, faults));

@@ -220,24 +220,24 @@ final class Attacker {
 
     /** Submits the votes as they are, quorum or not, and records what the ledger was shown and what it decided. */
     List<Decision> submitToLedger(List<CertificateBuilder> builders) throws InterruptedException {
-        long sendTimeMs = System.currentTimeMillis();
+        long sendTimeMillis = System.currentTimeMillis();
         List<Certificate> certificates =
                 builders.stream().map(CertificateBuilder::toCertificate).toList();
         List<Decision> decisions = certificates.isEmpty()
                 ? List.of()
                 : context.getLedger().runCall((ledger, callback) -> ledger.submitCertificates(certificates, callback));
-        long receiptTimeMs = System.currentTimeMillis();
+        long receiptTimeMillis = System.currentTimeMillis();
         // A stalled ledger has seen nothing before it answers, so a late answer moves the time of showing.
-        long shownTimeMs = Math.max(sendTimeMs, receiptTimeMs - 1_000);
+        long shownTimeMillis = Math.max(sendTimeMillis, receiptTimeMillis - 1_000);
         for (int index = 0; index < builders.size(); index++) {
             CertificateBuilder builder = builders.get(index);
             Decision decision = decisions.get(index);
             byte[] spend = builder.getPayment().spend().encode();
             if (builder.hasQuorum() && !decision.outcome().isRefusal()) {
-                history.recordCertificate(spend, builder.getVoterMask(), shownTimeMs);
+                history.recordCertificate(spend, builder.getVoterMask(), shownTimeMillis);
             }
             history.recordSpendReceipt(
-                    spend, decision.height(), decision.outcome().isRefusal(), receiptTimeMs);
+                    spend, decision.height(), decision.outcome().isRefusal(), receiptTimeMillis);
             addCount(name + ".ledger." + decision.outcome().getExternalName(), 1);
         }
         return decisions;

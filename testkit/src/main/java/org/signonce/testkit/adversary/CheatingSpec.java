@@ -21,7 +21,7 @@ public record CheatingSpec(
         Rate resubmissions,
         Rate withdrawals,
         Fallback fallback) {
-    private static final long MAX_DELAY_MS = 3_600_000;
+    private static final long MAX_DELAY_MILLIS = 3_600_000;
 
     private static final long MAX_BURST_INTERVAL_MILLIS = 300_000;
 
@@ -58,7 +58,7 @@ public record CheatingSpec(
     public record Probes(double ratePerSecond, long delayMillis) {
         public Probes {
             requireRate(ratePerSecond);
-            requireRange("delay_millis", delayMillis, 0, MAX_DELAY_MS);
+            requireRange("delay_millis", delayMillis, 0, MAX_DELAY_MILLIS);
         }
     }
 
@@ -87,7 +87,7 @@ public record CheatingSpec(
     public record Withholding(double ratePerSecond, long maxDelayMillis) {
         public Withholding {
             requireRate(ratePerSecond);
-            requireRange("max_delay_millis", maxDelayMillis, 0, MAX_DELAY_MS);
+            requireRange("max_delay_millis", maxDelayMillis, 0, MAX_DELAY_MILLIS);
         }
     }
 
@@ -112,7 +112,7 @@ public record CheatingSpec(
         public DoubleSpends {
             requireRate(ratePerSecond);
             requireRange("the length of deliveries", deliveries.size(), 1, 1_000);
-            requireRange("claim_timeout_millis", claimTimeoutMillis, 0, MAX_DELAY_MS);
+            requireRange("claim_timeout_millis", claimTimeoutMillis, 0, MAX_DELAY_MILLIS);
         }
     }
 
@@ -124,7 +124,7 @@ public record CheatingSpec(
     public record CoinReuse(double ratePerSecond, long delayMillis, long burstIntervalMillis) {
         public CoinReuse {
             requireRate(ratePerSecond);
-            requireRange("delay_millis", delayMillis, 0, MAX_DELAY_MS);
+            requireRange("delay_millis", delayMillis, 0, MAX_DELAY_MILLIS);
             requireRange("burst_interval_millis", burstIntervalMillis, 0, MAX_BURST_INTERVAL_MILLIS);
         }
     }
@@ -134,7 +134,7 @@ public record CheatingSpec(
         public PartialOverlaps {
             requireRate(ratePerSecond);
             requireRange("burst_interval_millis", burstIntervalMillis, 0, MAX_BURST_INTERVAL_MILLIS);
-            requireRange("claim_timeout_millis", claimTimeoutMillis, 0, MAX_DELAY_MS);
+            requireRange("claim_timeout_millis", claimTimeoutMillis, 0, MAX_DELAY_MILLIS);
         }
     }
 

@@ -34,7 +34,7 @@ final class CoinPool {
     /**
      * What to fund. A group is {@code locksPerGroup} locks of one owner, and the groups go to the owners in turn.
      */
-    record Order(WalletKeys owners, int groupCount, int locksPerGroup, long lockAmount, long fallbackTimeMs) {}
+    record Order(WalletKeys owners, int groupCount, int locksPerGroup, long lockAmount, long fallbackTimeMillis) {}
 
     private CoinPool(NetworkId networkId, List<SigningKey> ownerKeys, FundedLocks locks, int locksPerGroup) {
         this.networkId = networkId;
@@ -53,7 +53,7 @@ final class CoinPool {
                         LASTING_OWNER_COUNT,
                         locksPerOwner,
                         LASTING_LOCK_AMOUNT,
-                        fetchLastingFallbackTimeMs(attacker)));
+                        fetchLastingFallbackTimeMillis(attacker)));
     }
 
     /** Funds a group of locks for each attempt that this worker makes in the measured interval. */
@@ -70,10 +70,10 @@ final class CoinPool {
                         1 + (int) (attemptCount / context.getShare().count()),
                         locksPerAttempt,
                         lockAmount,
-                        fetchLastingFallbackTimeMs(attacker)));
+                        fetchLastingFallbackTimeMillis(attacker)));
     }
 
-    static long fetchLastingFallbackTimeMs(Attacker attacker) throws InterruptedException {
+    static long fetchLastingFallbackTimeMillis(Attacker attacker) throws InterruptedException {
         RunContext context = attacker.getContext();
         return context.getLedger().fetchTimeMillis()
                 + context.getWorkload().traffic().lockLifetimeMillis();
@@ -86,7 +86,7 @@ final class CoinPool {
                 .fundLocks(order.groupCount() * order.locksPerGroup(), lockIndex -> {
                     int owner = lockIndex / order.locksPerGroup() % owners.getCount();
                     var terms = new LockTerms(
-                            owners.getPublicKey(owner), owners.getCommitteeId(owner), order.fallbackTimeMs());
+                            owners.getPublicKey(owner), owners.getCommitteeId(owner), order.fallbackTimeMillis());
                     return new LockOrder(terms, order.lockAmount());
                 });
         List<SigningKey> ownerKeys = IntStream.range(0, owners.getCount())

@@ -17,13 +17,13 @@ import org.signonce.testkit.report.FaultEvent;
  */
 final class ConflictProbeScenario extends PeriodicScenario {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
-    private static final long FAULT_WINDOW_MS = 2_000;
+    private static final long FAULT_WINDOW_MILLIS = 2_000;
     private static final int MAX_RETAINED_ROUNDS = 50_000;
     private static final int PROBES_PER_CALL = 256;
 
     private record SignedCoins(Coins coins, int voterMask) {}
 
-    private record Round(long timeMs, List<SignedCoins> signed) {}
+    private record Round(long timeMillis, List<SignedCoins> signed) {}
 
     private final CheatingSpec.Probes spec;
     private volatile @Nullable ProbeAttack probeAttack;
@@ -47,9 +47,11 @@ final class ConflictProbeScenario extends PeriodicScenario {
 
     @Override
     public void onFaultHealed(FaultEvent fault) {
-        long faultStartMs = System.currentTimeMillis() - (long) (1_000 * (fault.endSeconds() - fault.startSeconds()));
+        long faultStartMillis =
+                System.currentTimeMillis() - (long) (1_000 * (fault.endSeconds() - fault.startSeconds()));
         ProbeAttack running = Objects.requireNonNull(probeAttack);
-        startRound(() -> running.probeSignedBetween(faultStartMs - FAULT_WINDOW_MS, faultStartMs + FAULT_WINDOW_MS));
+        startRound(() -> running.probeSignedBetween(
+                faultStartMillis - FAULT_WINDOW_MILLIS, faultStartMillis + FAULT_WINDOW_MILLIS));
     }
 
     private final class ProbeAttack implements Attack {
@@ -64,7 +66,7 @@ final class ConflictProbeScenario extends PeriodicScenario {
 
         @Override
         public void runRound(int attemptCount) throws InterruptedException {
-            long timeMs = System.currentTimeMillis();
+            long timeMillis = System.currentTimeMillis();
             List<Coins> coinsList = pool.allocateCoins(attemptCount);
             List<CertificateBuilder> builders = coinsList.stream()
                     .map(coins -> attacker.createBuilder(coins, attacker.getHonestMask(coins.getCommitteeId())))
@@ -74,7 +76,7 @@ final class ConflictProbeScenario extends PeriodicScenario {
                     .mapToObj(index -> new SignedCoins(
                             coinsList.get(index), builders.get(index).getVoterMask()))
                     .toList();
-            retainRound(new Round(timeMs, signed));
+            retainRound(new Round(timeMillis, signed));
             Thread.sleep(spec.delayMillis());
             sendProbes(signed);
         }
@@ -84,11 +86,11 @@ final class ConflictProbeScenario extends PeriodicScenario {
             probeSignedBetween(0, Long.MAX_VALUE);
         }
 
-        void probeSignedBetween(long startMs, long endMs) throws InterruptedException {
+        void probeSignedBetween(long startMillis, long endMillis) throws InterruptedException {
             List<SignedCoins> signed;
             synchronized (rounds) {
                 signed = rounds.stream()
-                        .filter(round -> round.timeMs() >= startMs && round.timeMs() <= endMs)
+                        .filter(round -> round.timeMillis() >= startMillis && round.timeMillis() <= endMillis)
                         .flatMap(round -> round.signed().stream())
                         .toList();
             }

@@ -17,7 +17,7 @@ import org.signonce.testkit.scenario.Scenario;
 
 /** Reads the raw feed of every watchtower, verifies each entry itself and records when it arrived. */
 final class EvidenceSubscriber implements Scenario {
-    private static final int POLL_WAIT_MS = 5_000;
+    private static final int POLL_WAIT_MILLIS = 5_000;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     static final Duration EVIDENCE_DEADLINE = Duration.ofSeconds(5);
@@ -64,19 +64,19 @@ final class EvidenceSubscriber implements Scenario {
         }
 
         void readPage(FeedCursor cursor) {
-            client.readFeed(watchtower, new FeedQuery(cursor, false, POLL_WAIT_MS), result -> {
+            client.readFeed(watchtower, new FeedQuery(cursor, false, POLL_WAIT_MILLIS), result -> {
                 if (isFinished) {
                     return;
                 }
                 if (result instanceof CallResult.Success<FeedPage>(FeedPage page)) {
-                    long timeMs = System.currentTimeMillis();
+                    long timeMillis = System.currentTimeMillis();
                     page.evidence()
                             .forEach(evidence -> history.recordEvidence(
                                     evidence.firstSpend().encode(),
                                     evidence.secondSpend().encode(),
                                     evidence.operator().encode(),
                                     evidence.verify(),
-                                    timeMs));
+                                    timeMillis));
                     readPage(page.nextCursor());
                 } else {
                     loop.schedule(RETRY_DELAY, () -> readPage(cursor));

@@ -24,14 +24,14 @@ import org.signonce.testkit.load.WalletKeys;
 final class ExpiringGroup {
     private static final int ACTIVE_LOCK_COUNT = 16;
     private static final long LOCK_AMOUNT = 1_000_000;
-    private static final long TAP_INTERVAL_MS = 100;
+    private static final long TAP_INTERVAL_MILLIS = 100;
     private static final int MAX_WITHHELD_CERTIFICATES = 256;
     private static final int RECLAIMS_PER_CALL = 4_096;
 
     private final Attacker attacker;
     private final BlockingLedgerClient ledger;
     private final NetworkParameters parameters;
-    private final long fallbackTimeMs;
+    private final long fallbackTimeMillis;
     private final long reclaimHeight;
     private final CoinPool pool;
     private final AtomicLong allocatedCount = new AtomicLong();
@@ -39,16 +39,16 @@ final class ExpiringGroup {
     private volatile long sealedHeight;
 
     /** Funds the locks; the {@code passiveLockCount} additional ones are only reclaimed. */
-    ExpiringGroup(Attacker attacker, long fallbackTimeMs, int passiveLockCount) throws InterruptedException {
+    ExpiringGroup(Attacker attacker, long fallbackTimeMillis, int passiveLockCount) throws InterruptedException {
         this.attacker = attacker;
         this.ledger = attacker.getContext().getLedger();
         this.parameters = attacker.getParameters();
-        this.fallbackTimeMs = fallbackTimeMs;
-        this.reclaimHeight = parameters.getFirstHeightAtOrAfter(fallbackTimeMs);
+        this.fallbackTimeMillis = fallbackTimeMillis;
+        this.reclaimHeight = parameters.getFirstHeightAtOrAfter(fallbackTimeMillis);
         WalletKeys owners = attacker.createOwnerKeys("expiring", ACTIVE_LOCK_COUNT + Math.min(passiveLockCount, 1_024));
         this.pool = CoinPool.fundLocks(
                 attacker,
-                new CoinPool.Order(owners, ACTIVE_LOCK_COUNT + passiveLockCount, 1, LOCK_AMOUNT, fallbackTimeMs));
+                new CoinPool.Order(owners, ACTIVE_LOCK_COUNT + passiveLockCount, 1, LOCK_AMOUNT, fallbackTimeMillis));
         this.sealedHeight = ledger.fetchSealedHeight();
     }
 
@@ -116,7 +116,7 @@ final class ExpiringGroup {
     private void tapUntilReclaimed() throws InterruptedException {
         while (sealedHeight <= reclaimHeight) {
             boolean isInsideMargin =
-                    parameters.getBatchTimeMillis(sealedHeight) + parameters.acceptMarginMillis() >= fallbackTimeMs;
+                    parameters.getBatchTimeMillis(sealedHeight) + parameters.acceptMarginMillis() >= fallbackTimeMillis;
             Purchase purchase = attacker.getTerminal().beginPurchase(allocateCoins());
             TapResult result =
                     attacker.getTerminal().runTap(purchase, isInsideMargin ? SenderKind.INVALID : SenderKind.CHEATING);
@@ -126,7 +126,7 @@ final class ExpiringGroup {
                                     isInsideMargin ? "inside" : "before",
                                     result.status().name().toLowerCase(Locale.ROOT)),
                     1);
-            Thread.sleep(TAP_INTERVAL_MS);
+            Thread.sleep(TAP_INTERVAL_MILLIS);
         }
     }
 

@@ -6,7 +6,7 @@ import org.signonce.protocol.NetworkParameters;
 /** Starts an {@link ExpiringGroup} at each attempt. */
 final class FallbackScenario extends PeriodicScenario {
     /** A longer accept margin would outlast the run, so the locks then begin inside it. */
-    private static final long MAX_AWAITED_MARGIN_MS = 120_000;
+    private static final long MAX_AWAITED_MARGIN_MILLIS = 120_000;
 
     private final CheatingSpec.Fallback spec;
 
@@ -18,19 +18,21 @@ final class FallbackScenario extends PeriodicScenario {
     @Override
     Attack createAttack(Attacker attacker) {
         NetworkParameters parameters = attacker.getParameters();
-        long marginMs = parameters.acceptMarginMillis() <= MAX_AWAITED_MARGIN_MS ? parameters.acceptMarginMillis() : 0;
-        long lifetimeMs =
-                marginMs + (spec.leadBatches() + parameters.confirmationDepth()) * parameters.batchIntervalMillis();
+        long marginMillis =
+                parameters.acceptMarginMillis() <= MAX_AWAITED_MARGIN_MILLIS ? parameters.acceptMarginMillis() : 0;
+        long lifetimeMillis =
+                marginMillis + (spec.leadBatches() + parameters.confirmationDepth()) * parameters.batchIntervalMillis();
         AtomicInteger massExpiryLockCount =
                 new AtomicInteger(attacker.getContext().getShare().divideCount(spec.massExpiryLockCount()));
         return attemptCount -> {
             for (int attempt = 0; attempt < attemptCount; attempt++) {
                 // Half of the fallback times coincide with a batch time, and the others lie just before or after one.
-                long jitterMs = attacker.getRandom().nextBoolean()
+                long jitterMillis = attacker.getRandom().nextBoolean()
                         ? 0
                         : attacker.getRandom().nextBoolean() ? 1 : -1;
-                long fallbackTimeMs = attacker.getContext().getLedger().fetchTimeMillis() + lifetimeMs + jitterMs;
-                new ExpiringGroup(attacker, fallbackTimeMs, massExpiryLockCount.getAndSet(0)).runUntilReclaimed();
+                long fallbackTimeMillis =
+                        attacker.getContext().getLedger().fetchTimeMillis() + lifetimeMillis + jitterMillis;
+                new ExpiringGroup(attacker, fallbackTimeMillis, massExpiryLockCount.getAndSet(0)).runUntilReclaimed();
             }
         };
     }

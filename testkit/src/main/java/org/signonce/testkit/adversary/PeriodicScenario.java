@@ -15,7 +15,7 @@ import org.signonce.testkit.scenario.Scenario;
  * on its own virtual thread.
  */
 abstract class PeriodicScenario implements Scenario {
-    private static final long TICK_MS = 20;
+    private static final long TICK_MILLIS = 20;
     private static final int MAX_OPEN_ROUNDS = 50_000;
     private static final long ROUND_TIMEOUT_MILLIS = 600_000;
 
@@ -128,7 +128,7 @@ abstract class PeriodicScenario implements Scenario {
                 for (int index = 0; index < attemptCount; index += roundSize) {
                     startRound(() -> running.runRound(roundSize));
                 }
-                Thread.sleep(TICK_MS);
+                Thread.sleep(TICK_MILLIS);
             }
         });
     }

@@ -59,7 +59,7 @@ final class RaceScenario extends PeriodicScenario {
                                 / context.getShare().count()),
                 1,
                 CoinPool.RANGE_AMOUNT,
-                CoinPool.fetchLastingFallbackTimeMs(attacker));
+                CoinPool.fetchLastingFallbackTimeMillis(attacker));
         // Both fundings wait for the same batch.
         var wholeLocks = new CompletableFuture<CoinPool>();
         RunContext.RunningTask funding =
@@ -74,7 +74,7 @@ final class RaceScenario extends PeriodicScenario {
         private final CoinPool ranges;
         private final CoinPool wholeLocks;
         private final RandomGenerator random;
-        private final Histogram refusalLatenciesMs = new SynchronizedHistogram(3);
+        private final Histogram refusalLatenciesMillis = new SynchronizedHistogram(3);
 
         RaceAttack(Attacker attacker, CoinPool ranges, CoinPool wholeLocks) {
             this.attacker = attacker;
@@ -115,7 +115,7 @@ final class RaceScenario extends PeriodicScenario {
 
         @Override
         public void finishAttack() {
-            attacker.addCount("max_race_refusal_p99_ms", refusalLatenciesMs.getValueAtPercentile(99));
+            attacker.addCount("max_race_refusal_p99_ms", refusalLatenciesMillis.getValueAtPercentile(99));
         }
 
         private Race drawRace() {
@@ -177,7 +177,7 @@ final class RaceScenario extends PeriodicScenario {
                                 attacker.addCount(
                                         "races.tap." + result.status().name().toLowerCase(Locale.ROOT), 1);
                                 if (result.refusal() == RefusalCode.CONFLICT && attacker.isMeasuring()) {
-                                    refusalLatenciesMs.recordValue((System.nanoTime() - startNanos) / 1_000_000);
+                                    refusalLatenciesMillis.recordValue((System.nanoTime() - startNanos) / 1_000_000);
                                 }
                             }))
                     .toList();

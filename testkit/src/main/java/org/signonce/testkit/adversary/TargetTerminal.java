@@ -147,13 +147,13 @@ final class TargetTerminal implements TerminalObserver {
 
     /** Submits a valid payment at a chosen gateway, and records the submission but no tap. */
     CompletableFuture<PaymentOutcome> submitAtGateway(Payment payment, int gatewayOffset) {
-        long sendTimeMs = System.currentTimeMillis();
+        long sendTimeMillis = System.currentTimeMillis();
         return sendToGateway(
                         createRequest(credential, payment, payment.spend().amount())
                                 .withCertificate(),
                         gatewayOffset)
                 .thenApply(outcome -> {
-                    history.recordSubmission(payment.spend().encode(), sendTimeMs, outcome.isAccepted());
+                    history.recordSubmission(payment.spend().encode(), sendTimeMillis, outcome.isAccepted());
                     return outcome;
                 });
     }
@@ -229,7 +229,7 @@ final class TargetTerminal implements TerminalObserver {
     }
 
     private void recordTap(
-            Payment payment, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMs) {
-        history.recordTap(payment.spend().encode(), price, sender, outcome, voterMask, timeMs);
+            Payment payment, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMillis) {
+        history.recordTap(payment.spend().encode(), price, sender, outcome, voterMask, timeMillis);
     }
 }

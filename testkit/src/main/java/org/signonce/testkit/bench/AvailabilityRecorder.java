@@ -53,16 +53,16 @@ final class AvailabilityRecorder {
                 .getNode(fault.nodes().getFirst())
                 .role();
         boolean isNamed = !Collections.disjoint(namedNodes, fault.nodes());
-        long endMs = System.currentTimeMillis();
-        long startMs = endMs - Math.round((fault.endSeconds() - fault.startSeconds()) * 1_000);
+        long endMillis = System.currentTimeMillis();
+        long startMillis = endMillis - Math.round((fault.endSeconds() - fault.startSeconds()) * 1_000);
         if (role == Role.LEDGER
                 || (role == Role.GATEWAY && fault.nodes().size() > 1)
                 || (isNamed && role != Role.WATCHTOWER)) {
-            history.recordOutage(startMs, endMs);
+            history.recordOutage(startMillis, endMillis);
         }
         boolean isDisconnected = fault.type() == FaultType.PARTITION || fault.type() == FaultType.PAUSE;
         if (role == Role.LEDGER || (role == Role.GUARANTOR && isDisconnected)) {
-            history.recordLedgerOutage(startMs, endMs);
+            history.recordLedgerOutage(startMillis, endMillis);
         }
     }
 

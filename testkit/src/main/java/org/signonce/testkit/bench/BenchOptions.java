@@ -10,17 +10,17 @@ import org.signonce.testkit.load.WorkerShare;
  *
  * @param runDirectory an empty or missing directory for the private cluster, the terminals' logs and the history
  * @param existingCluster the directory of a running cluster, or null to start a private one
- * @param startTimeMs the Unix time at which the measured interval begins, or null for as soon as possible
+ * @param startTimeMillis the Unix time at which the measured interval begins, or null for as soon as possible
  */
 public record BenchOptions(
         Path runDirectory,
         @Nullable Path existingCluster,
         WorkerShare share,
-        @Nullable Long startTimeMs,
+        @Nullable Long startTimeMillis,
         Consumer<String> progress) {
 
     public BenchOptions {
-        if (share.count() > 1 && (existingCluster == null || startTimeMs == null)) {
+        if (share.count() > 1 && (existingCluster == null || startTimeMillis == null)) {
             throw new IllegalArgumentException("several workers need an existing cluster and a common start time");
         }
     }

@@ -39,10 +39,10 @@ public final class BenchRun implements AutoCloseable {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
     private static final int PROGRESS_INTERVAL_SECONDS = 10;
-    private static final long START_DELAY_MS = 500;
+    private static final long START_DELAY_MILLIS = 500;
 
     private record Measurement(
-            long startTimeMs, List<AttemptStatistics> seconds, ResourceUsage usage, List<FaultEvent> faults) {}
+            long startTimeMillis, List<AttemptStatistics> seconds, ResourceUsage usage, List<FaultEvent> faults) {}
 
     @FunctionalInterface
     private interface ScenarioStep {
@@ -106,7 +106,7 @@ public final class BenchRun implements AutoCloseable {
                 WorkerResult.VERSION,
                 options.share().index(),
                 options.share().count(),
-                measurement.startTimeMs(),
+                measurement.startTimeMillis(),
                 measurement.seconds(),
                 workload.traffic().phases(),
                 counters,
@@ -136,9 +136,9 @@ public final class BenchRun implements AutoCloseable {
         }
         HonestTraffic honestTraffic = fundWallets();
         availability.start();
-        long startTimeMs = chooseStartTimeMs();
-        honestTraffic.start(startTimeMs);
-        ResourceUsage usage = runLoad(honestTraffic, startTimeMs);
+        long startTimeMillis = chooseStartTimeMillis();
+        honestTraffic.start(startTimeMillis);
+        ResourceUsage usage = runLoad(honestTraffic, startTimeMillis);
 
         options.progress().accept("Draining");
         List<RunContext.Task> drainTasks = createTasks(Scenario::stop);
@@ -150,7 +150,7 @@ public final class BenchRun implements AutoCloseable {
         countExitedNodes();
         ledgerRecorder.recordBatches(options.getHistoryDirectory());
         return new Measurement(
-                startTimeMs,
+                startTimeMillis,
                 honestTraffic.collectSeconds(0, traffic.sumDurationSeconds()),
                 usage,
                 faultSchedule.listEvents());
@@ -159,13 +159,13 @@ public final class BenchRun implements AutoCloseable {
     /** Honest wallets do not renew, so their locks must outlast the run; expiring locks belong to cheating senders. */
     private void requireLastingLocks() {
         var parameters = context.getDirectory().parameters();
-        long minLifetimeMs = parameters.acceptMarginMillis()
+        long minLifetimeMillis = parameters.acceptMarginMillis()
                 + 2 * parameters.getSettlementMarginMillis()
                 + 1_100L * (traffic.warmupSeconds() + traffic.sumDurationSeconds());
-        if (traffic.lockLifetimeMillis() < minLifetimeMs) {
+        if (traffic.lockLifetimeMillis() < minLifetimeMillis) {
             throw new ConfigException(
                     "traffic.lock_lifetime_millis must cover the run and the accept margin: expected at least %d, got %d"
-                            .formatted(minLifetimeMs, traffic.lockLifetimeMillis()),
+                            .formatted(minLifetimeMillis, traffic.lockLifetimeMillis()),
                     null);
         }
     }
@@ -212,48 +212,48 @@ public final class BenchRun implements AutoCloseable {
         return Objects.requireNonNull(honestTraffic.get());
     }
 
-    private long chooseStartTimeMs() {
-        long nowMs = System.currentTimeMillis();
-        Long startTimeMs = options.startTimeMs();
-        if (startTimeMs == null) {
-            return nowMs + START_DELAY_MS + traffic.warmupSeconds() * 1_000L;
+    private long chooseStartTimeMillis() {
+        long nowMillis = System.currentTimeMillis();
+        Long startTimeMillis = options.startTimeMillis();
+        if (startTimeMillis == null) {
+            return nowMillis + START_DELAY_MILLIS + traffic.warmupSeconds() * 1_000L;
         }
-        if (startTimeMs < nowMs) {
+        if (startTimeMillis < nowMillis) {
             throw new IllegalStateException("funding ended %d s after the start time; choose a later one"
-                    .formatted((nowMs - startTimeMs) / 1_000));
+                    .formatted((nowMillis - startTimeMillis) / 1_000));
         }
-        return startTimeMs;
+        return startTimeMillis;
     }
 
-    private ResourceUsage runLoad(HonestTraffic honestTraffic, long startTimeMs) throws InterruptedException {
+    private ResourceUsage runLoad(HonestTraffic honestTraffic, long startTimeMillis) throws InterruptedException {
         options.progress()
                 .accept("Warming up; the measured interval begins in %d s"
-                        .formatted((startTimeMs - System.currentTimeMillis()) / 1_000));
-        long endTimeMs = startTimeMs + traffic.sumDurationSeconds() * 1_000L;
+                        .formatted((startTimeMillis - System.currentTimeMillis()) / 1_000));
+        long endTimeMillis = startTimeMillis + traffic.sumDurationSeconds() * 1_000L;
         var usage = new AtomicReference<ResourceUsage>();
         List<RunContext.Task> tasks = createTasks(scenario -> {
-            sleepUntil(startTimeMs - traffic.warmupSeconds() * 1_000L);
+            sleepUntil(startTimeMillis - traffic.warmupSeconds() * 1_000L);
             scenario.beginWarmup();
-            sleepUntil(startTimeMs);
+            sleepUntil(startTimeMillis);
             scenario.start();
         });
-        tasks.add(() -> usage.set(UsageMonitor.measureInterval(listUsageSubjects(), startTimeMs, endTimeMs)));
+        tasks.add(() -> usage.set(UsageMonitor.measureInterval(listUsageSubjects(), startTimeMillis, endTimeMillis)));
         if (options.share().index() == 0) {
             tasks.add(() -> {
-                sleepUntil(startTimeMs);
+                sleepUntil(startTimeMillis);
                 faultSchedule.runFaults();
             });
         }
-        tasks.add(() -> printProgress(honestTraffic, startTimeMs));
+        tasks.add(() -> printProgress(honestTraffic, startTimeMillis));
         context.runTasks(tasks);
         return Objects.requireNonNull(usage.get());
     }
 
-    private void printProgress(HonestTraffic honestTraffic, long startTimeMs) throws InterruptedException {
+    private void printProgress(HonestTraffic honestTraffic, long startTimeMillis) throws InterruptedException {
         for (int end = PROGRESS_INTERVAL_SECONDS;
                 end < traffic.sumDurationSeconds();
                 end += PROGRESS_INTERVAL_SECONDS) {
-            sleepUntil(startTimeMs + (end + 1) * 1_000L);
+            sleepUntil(startTimeMillis + (end + 1) * 1_000L);
             var window = new AttemptStatistics();
             honestTraffic.collectSeconds(end - PROGRESS_INTERVAL_SECONDS, end).forEach(window::add);
             options.progress()
@@ -262,8 +262,8 @@ public final class BenchRun implements AutoCloseable {
                                     end,
                                     window.getAccepted() / PROGRESS_INTERVAL_SECONDS,
                                     window.getSuccessRatio(),
-                                    window.getLatencyMs(50),
-                                    window.getLatencyMs(99)));
+                                    window.getLatencyMillis(50),
+                                    window.getLatencyMillis(99)));
         }
     }
 
@@ -292,7 +292,7 @@ public final class BenchRun implements AutoCloseable {
         return tasks;
     }
 
-    private static void sleepUntil(long timeMs) throws InterruptedException {
-        Thread.sleep(Math.max(0, timeMs - System.currentTimeMillis()));
+    private static void sleepUntil(long timeMillis) throws InterruptedException {
+        Thread.sleep(Math.max(0, timeMillis - System.currentTimeMillis()));
     }
 }

@@ -26,7 +26,7 @@ import org.signonce.testkit.workload.FaultSpec.Action;
 
 /** Runs a workload's timed and random faults during the measured interval. */
 public final class FaultSchedule implements AutoCloseable {
-    private static final long TARGET_POLL_INTERVAL_MS = 100;
+    private static final long TARGET_POLL_INTERVAL_MILLIS = 100;
 
     private final RunContext context;
     private final FaultSpec faults;
@@ -124,7 +124,7 @@ public final class FaultSchedule implements AutoCloseable {
                 startedFaults.add(context.startTask(fault.get()));
                 return;
             }
-            Thread.sleep(TARGET_POLL_INTERVAL_MS);
+            Thread.sleep(TARGET_POLL_INTERVAL_MILLIS);
         }
     }
 

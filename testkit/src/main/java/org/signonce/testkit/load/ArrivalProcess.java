@@ -20,7 +20,7 @@ final class ArrivalProcess {
     /** The share of the warm-up after which the first phase's rate is reached. */
     private static final double RAMP_SHARE = 0.7;
 
-    private static final double MAX_RAMP_MS = 90_000;
+    private static final double MAX_RAMP_MILLIS = 90_000;
 
     /** Growth is geometric only until it meets a linear ramp, so the last doubling leaves the compilers time too. */
     private static final double GEOMETRIC_SHARE = 0.6;
@@ -53,9 +53,9 @@ final class ArrivalProcess {
     void advance() {
         double remainingMass = random.nextExponential();
         while (!isFinished()) {
-            long timeMs = Math.floorDiv(timeNanos, NANOS_PER_MILLI);
-            long stepNanos = (timeMs + 1) * NANOS_PER_MILLI - timeNanos;
-            double ratePerNano = rateShare * getPhaseRate(timeMs) * getBurstFactor(timeMs) / NANOS_PER_SECOND;
+            long timeMillis = Math.floorDiv(timeNanos, NANOS_PER_MILLI);
+            long stepNanos = (timeMillis + 1) * NANOS_PER_MILLI - timeNanos;
+            double ratePerNano = rateShare * getPhaseRate(timeMillis) * getBurstFactor(timeMillis) / NANOS_PER_SECOND;
             if (ratePerNano * stepNanos > remainingMass) {
                 timeNanos += (long) (remainingMass / ratePerNano);
                 return;
@@ -68,38 +68,38 @@ final class ArrivalProcess {
     /** Returns the index of the burst that caused the current arrival, or -1 if it belongs to the base traffic. */
     int drawBurstIndex() {
         Bursts bursts = traffic.bursts();
-        long timeMs = Math.floorDiv(timeNanos, NANOS_PER_MILLI);
-        boolean isExtra = isInBurst(timeMs) && random.nextDouble() * bursts.rateMultiplier() >= 1;
-        return isExtra ? (int) Math.abs(Math.floorDiv(timeMs, bursts.intervalMillis())) : -1;
+        long timeMillis = Math.floorDiv(timeNanos, NANOS_PER_MILLI);
+        boolean isExtra = isInBurst(timeMillis) && random.nextDouble() * bursts.rateMultiplier() >= 1;
+        return isExtra ? (int) Math.abs(Math.floorDiv(timeMillis, bursts.intervalMillis())) : -1;
     }
 
-    private double getPhaseRate(long timeMs) {
-        if (timeMs < 0) {
-            double warmupMs = traffic.warmupSeconds() * 1_000.0;
-            double rampMs = Math.min(MAX_RAMP_MS, warmupMs * RAMP_SHARE);
-            double progress = Math.clamp((warmupMs + timeMs) / rampMs, 0.0, 1.0);
+    private double getPhaseRate(long timeMillis) {
+        if (timeMillis < 0) {
+            double warmupMillis = traffic.warmupSeconds() * 1_000.0;
+            double rampMillis = Math.min(MAX_RAMP_MILLIS, warmupMillis * RAMP_SHARE);
+            double progress = Math.clamp((warmupMillis + timeMillis) / rampMillis, 0.0, 1.0);
             double geometricShare = Math.pow(INITIAL_WARMUP_SHARE, 1 - progress / GEOMETRIC_SHARE);
             return traffic.phases().getFirst().ratePerSecond()
                     * Math.max(INITIAL_WARMUP_SHARE, Math.min(progress, geometricShare));
         }
-        long phaseEndMs = 0;
+        long phaseEndMillis = 0;
         for (Phase phase : traffic.phases()) {
-            phaseEndMs += phase.durationSeconds() * 1_000L;
-            if (timeMs < phaseEndMs) {
+            phaseEndMillis += phase.durationSeconds() * 1_000L;
+            if (timeMillis < phaseEndMillis) {
                 return phase.ratePerSecond();
             }
         }
         return 0;
     }
 
-    private double getBurstFactor(long timeMs) {
+    private double getBurstFactor(long timeMillis) {
         Bursts bursts = traffic.bursts();
         double meanFactor = 1 + (bursts.rateMultiplier() - 1) * bursts.durationMillis() / bursts.intervalMillis();
-        return (isInBurst(timeMs) ? bursts.rateMultiplier() : 1) / meanFactor;
+        return (isInBurst(timeMillis) ? bursts.rateMultiplier() : 1) / meanFactor;
     }
 
-    private boolean isInBurst(long timeMs) {
+    private boolean isInBurst(long timeMillis) {
         Bursts bursts = traffic.bursts();
-        return Math.floorMod(timeMs, bursts.intervalMillis()) >= bursts.intervalMillis() - bursts.durationMillis();
+        return Math.floorMod(timeMillis, bursts.intervalMillis()) >= bursts.intervalMillis() - bursts.durationMillis();
     }
 }

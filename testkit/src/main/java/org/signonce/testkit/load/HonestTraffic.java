@@ -18,7 +18,7 @@ public final class HonestTraffic {
     private static final double MAX_RATE_PER_THREAD = 12_000;
     private static final int MIN_WALLETS_PER_THREAD = 100;
     private static final int MAX_THREADS = 256;
-    private static final long DRAIN_POLL_INTERVAL_MS = 100;
+    private static final long DRAIN_POLL_INTERVAL_MILLIS = 100;
 
     private record RunningThread(ProductionEnvironment environment, LoadThread thread) {}
 
@@ -45,14 +45,14 @@ public final class HonestTraffic {
                 .toList();
     }
 
-    /** Starts the warm-up, which leads into the measured interval at Unix time {@code startTimeMs}. */
-    public void start(long startTimeMs) {
+    /** Starts the warm-up, which leads into the measured interval at Unix time {@code startTimeMillis}. */
+    public void start(long startTimeMillis) {
         funding.startTopUps();
         for (int index = 0; index < pools.size(); index++) {
             LoadThread.Assignment assignment = createAssignment(index);
             ProductionEnvironment environment = context.createEnvironment("thread-" + index);
             LoadThread thread = environment.callOnLoop(
-                    () -> new LoadThread(environment, context, assignment, funding, startTimeMs));
+                    () -> new LoadThread(environment, context, assignment, funding, startTimeMillis));
             environment.execute(thread::startDuePurchases);
             threads.add(new RunningThread(environment, thread));
         }
@@ -62,7 +62,7 @@ public final class HonestTraffic {
     public void drain(Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (countUnfinished() > 0 && System.nanoTime() < deadlineNanos) {
-            Thread.sleep(DRAIN_POLL_INTERVAL_MS);
+            Thread.sleep(DRAIN_POLL_INTERVAL_MILLIS);
         }
         context.getCounters().add("unfinished_attempts", countUnfinished());
         threads.forEach(running ->

@@ -14,10 +14,11 @@ final class LatencyRecorder {
     /** Takes the attempts of the warm-up and the retries after the end, so that they run the same code. */
     private final AttemptStatistics unmeasured = new AttemptStatistics();
 
-    /** {@code startTimeMs} is the Unix time at which the measured interval begins. */
-    LatencyRecorder(Environment environment, long startTimeMs, int durationSeconds) {
+    /** {@code startTimeMillis} is the Unix time at which the measured interval begins. */
+    LatencyRecorder(Environment environment, long startTimeMillis, int durationSeconds) {
         this.environment = environment;
-        this.originNanos = environment.getMonotonicNanos() + (startTimeMs - environment.getWallMillis()) * 1_000_000;
+        this.originNanos =
+                environment.getMonotonicNanos() + (startTimeMillis - environment.getWallMillis()) * 1_000_000;
         this.seconds =
                 Stream.generate(AttemptStatistics::new).limit(durationSeconds).toList();
     }

@@ -41,10 +41,10 @@ final class LoadThread {
             RunContext context,
             Assignment assignment,
             WalletFunding funding,
-            long startTimeMs) {
+            long startTimeMillis) {
         this.environment = environment;
         this.traffic = context.getWorkload().traffic();
-        this.recorder = new LatencyRecorder(environment, startTimeMs, traffic.sumDurationSeconds());
+        this.recorder = new LatencyRecorder(environment, startTimeMillis, traffic.sumDurationSeconds());
         this.tickInterval = Duration.ofNanos(traffic.terminalFlushIntervalMicros() * 1_000L);
         var random = new SplittableRandom(
                 new SplittableRandom(context.getWorkload().seed()).nextLong() ^ assignment.threadId());
@@ -100,9 +100,9 @@ final class LoadThread {
         if (scheduledNanos >= 0) {
             maxLagNanos = Math.max(maxLagNanos, lagNanos);
         }
-        long timeoutMs = traffic.tapTimeoutMillis() - lagNanos / 1_000_000;
+        long timeoutMillis = traffic.tapTimeoutMillis() - lagNanos / 1_000_000;
         // A generator that signs only taps that are about to expire never catches up.
-        if (2 * timeoutMs <= traffic.tapTimeoutMillis()) {
+        if (2 * timeoutMillis <= traffic.tapTimeoutMillis()) {
             unsentCount++;
             recorder.getStatistics(scheduledNanos).recordAttempt();
             return;
@@ -114,6 +114,6 @@ final class LoadThread {
             recorder.getStatistics(scheduledNanos).recordRefused();
             return;
         }
-        driver.startPurchase(purchase, scheduledNanos, Duration.ofMillis(timeoutMs));
+        driver.startPurchase(purchase, scheduledNanos, Duration.ofMillis(timeoutMillis));
     }
 }

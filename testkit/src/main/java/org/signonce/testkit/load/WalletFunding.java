@@ -14,7 +14,7 @@ import org.signonce.testkit.workload.TrafficSpec;
 
 /** Creates the honest wallets' locks: all at once before the run, and as top-ups during it. */
 final class WalletFunding {
-    private static final long TOP_UP_INTERVAL_MS = 500;
+    private static final long TOP_UP_INTERVAL_MILLIS = 500;
 
     private record TopUp(int walletIndex, Consumer<WalletPool.LockSet> onConfirmed) {}
 
@@ -45,7 +45,7 @@ final class WalletFunding {
         context.startTask(() -> {
             while (true) {
                 List<TopUp> topUps = new ArrayList<>(List.of(requestedTopUps.take()));
-                Thread.sleep(TOP_UP_INTERVAL_MS);
+                Thread.sleep(TOP_UP_INTERVAL_MILLIS);
                 requestedTopUps.drainTo(topUps);
                 context.startTask(() -> fundTopUps(topUps));
             }
@@ -63,11 +63,12 @@ final class WalletFunding {
     }
 
     private FundedLocks fundWallets(int walletCount, IntUnaryOperator walletIndexes) throws InterruptedException {
-        long fallbackTimeMs = context.getLedger().fetchTimeMillis() + traffic.lockLifetimeMillis();
+        long fallbackTimeMillis = context.getLedger().fetchTimeMillis() + traffic.lockLifetimeMillis();
         int locksPerWallet = traffic.inputsPerSpend().max();
         return context.getFunder().fundLocks(Math.multiplyExact(walletCount, locksPerWallet), lockIndex -> {
             int walletIndex = walletIndexes.applyAsInt(lockIndex / locksPerWallet);
-            var terms = new LockTerms(keys.getPublicKey(walletIndex), keys.getCommitteeId(walletIndex), fallbackTimeMs);
+            var terms =
+                    new LockTerms(keys.getPublicKey(walletIndex), keys.getCommitteeId(walletIndex), fallbackTimeMillis);
             return new LockOrder(terms, traffic.lockAmount());
         });
     }

@@ -70,7 +70,7 @@ public final class AttemptStatistics {
     }
 
     /** Returns a percentile of the accepted attempts' latency, rounded up by at most 1%. */
-    public double getLatencyMs(double percentile) {
+    public double getLatencyMillis(double percentile) {
         return latencyMicros.getValueAtPercentile(percentile) / 1_000.0;
     }
 

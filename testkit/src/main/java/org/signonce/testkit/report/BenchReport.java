@@ -1,5 +1,6 @@
 package org.signonce.testkit.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import org.signonce.checker.Violation;
@@ -13,7 +14,7 @@ public record BenchReport(
         double acceptedPerSecond,
         double successRatio,
         double minWindowSuccessRatio,
-        Latency latencyMs,
+        @JsonProperty("latency_ms") Latency latencyMillis,
         Map<String, Double> cpuUsPerTransfer,
         double verifyUs,
         long unsettled,
@@ -27,13 +28,13 @@ public record BenchReport(
         long doubleCertificates,
         long reclaims,
         long reversals,
-        long maxEvidenceDelayMs,
+        @JsonProperty("max_evidence_delay_ms") long maxEvidenceDelayMillis,
         Map<String, Double> diskWriteBytesPerTransfer,
         Map<String, Double> diskGrowthBytesPerTransfer,
         Map<String, Long> maxResidentBytes,
         Map<String, Long> counters,
         List<Phase> phases,
-        long startTimeMs,
+        @JsonProperty("start_time_ms") long startTimeMillis,
         List<FaultEvent> faults,
         List<Second> timeSeries) {
 
@@ -41,10 +42,10 @@ public record BenchReport(
     public record Latency(double p50, double p99, double p999, double max) {
         static Latency of(AttemptStatistics statistics) {
             return new Latency(
-                    statistics.getLatencyMs(50),
-                    statistics.getLatencyMs(99),
-                    statistics.getLatencyMs(99.9),
-                    statistics.getLatencyMs(100));
+                    statistics.getLatencyMillis(50),
+                    statistics.getLatencyMillis(99),
+                    statistics.getLatencyMillis(99.9),
+                    statistics.getLatencyMillis(100));
         }
     }
 
@@ -55,10 +56,13 @@ public record BenchReport(
             double goodputPerSecond,
             double successRatio,
             double minWindowSuccessRatio,
-            Latency latencyMs) {}
+            @JsonProperty("latency_ms") Latency latencyMillis) {}
 
     /** The attempts that were scheduled in one second of the measured interval. */
-    public record Second(long attempted, long acceptedInTime, Latency latencyMs) {}
+    public record Second(
+            long attempted,
+            long acceptedInTime,
+            @JsonProperty("latency_ms") Latency latencyMillis) {}
 
     /** Returns whether a promise was violated or an accepted transfer did not settle. */
     public boolean hasFailed() {
@@ -85,10 +89,10 @@ public record BenchReport(
                         acceptedPerSecond,
                         successRatio,
                         minWindowSuccessRatio,
-                        latencyMs.p50(),
-                        latencyMs.p99(),
-                        latencyMs.p999(),
-                        latencyMs.max(),
+                        latencyMillis.p50(),
+                        latencyMillis.p99(),
+                        latencyMillis.p999(),
+                        latencyMillis.max(),
                         cpuUsPerTransfer,
                         verifyUs,
                         faultsInjected,

@@ -74,13 +74,13 @@ public final class ReportBuilder {
                 check.doubleCertificates(),
                 check.reclaims(),
                 check.reversals(),
-                check.maxEvidenceDelayMs(),
+                check.maxEvidenceDelayMillis(),
                 divideByTransfers(usage.diskWriteBytes()),
                 divideByTransfers(usage.diskGrowthBytes()),
                 usage.maxResidentBytes(),
                 counters.toSortedMap(),
                 summarizePhases(),
-                workers.getFirst().startTimeMs(),
+                workers.getFirst().startTimeMillis(),
                 faults,
                 seconds.stream()
                         .map(second -> new BenchReport.Second(
@@ -100,7 +100,7 @@ public final class ReportBuilder {
                     .formatted(first.workerCount(), indexes));
         }
         for (WorkerResult worker : workers) {
-            if (worker.startTimeMs() != first.startTimeMs()
+            if (worker.startTimeMillis() != first.startTimeMillis()
                     || worker.seconds().size() != first.seconds().size()) {
                 throw new IllegalArgumentException("workers %d and %d measured different intervals"
                         .formatted(first.workerIndex(), worker.workerIndex()));

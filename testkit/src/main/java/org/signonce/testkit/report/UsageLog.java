@@ -1,5 +1,6 @@
 package org.signonce.testkit.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ public final class UsageLog {
 
     private record Sample(
             String role,
-            long timeMs,
+            @JsonProperty("time_ms") long timeMillis,
             long pid,
             long cpuMicros,
             long diskWriteBytes,
@@ -23,7 +24,7 @@ public final class UsageLog {
     private UsageLog() {}
 
     /** Returns the usage between two Unix times, interpolating between samples. It skips lines that a crash tore. */
-    public static ResourceUsage readInterval(Path file, long startTimeMs, long endTimeMs) throws IOException {
+    public static ResourceUsage readInterval(Path file, long startTimeMillis, long endTimeMillis) throws IOException {
         List<Sample> samples = new ArrayList<>();
         for (String line : Files.readAllLines(file)) {
             if (line.matches(LINE_PATTERN)) {
@@ -40,9 +41,10 @@ public final class UsageLog {
         for (int index = 1; index < samples.size(); index++) {
             Sample previous = samples.get(index - 1);
             Sample sample = samples.get(index);
-            long overlapMs = Math.min(endTimeMs, sample.timeMs()) - Math.max(startTimeMs, previous.timeMs());
-            if (overlapMs > 0) {
-                double share = (double) overlapMs / (sample.timeMs() - previous.timeMs());
+            long overlapMillis =
+                    Math.min(endTimeMillis, sample.timeMillis()) - Math.max(startTimeMillis, previous.timeMillis());
+            if (overlapMillis > 0) {
+                double share = (double) overlapMillis / (sample.timeMillis() - previous.timeMillis());
                 boolean isRestart = sample.pid() != previous.pid();
                 cpuMicros += share * (sample.cpuMicros() - (isRestart ? 0 : previous.cpuMicros()));
                 diskWriteBytes += share * (sample.diskWriteBytes() - (isRestart ? 0 : previous.diskWriteBytes()));

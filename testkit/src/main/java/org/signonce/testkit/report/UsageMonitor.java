@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * loses at most one sampling interval. Disk writes and memory come from {@code /proc} and are zero without it.
  */
 public final class UsageMonitor {
-    private static final long SAMPLE_INTERVAL_MS = 500;
+    private static final long SAMPLE_INTERVAL_MILLIS = 500;
 
     /** A node or load generator; {@code process} is empty while it is down. */
     public record Subject(String role, Path dataDirectory, Supplier<Optional<ProcessHandle>> process) {}
@@ -35,19 +35,19 @@ public final class UsageMonitor {
         this.subjects = subjects;
     }
 
-    /** Blocks until Unix time {@code endTimeMs} and returns the usage since {@code startTimeMs}. */
-    public static ResourceUsage measureInterval(List<Subject> subjects, long startTimeMs, long endTimeMs)
+    /** Blocks until Unix time {@code endTimeMillis} and returns the usage since {@code startTimeMillis}. */
+    public static ResourceUsage measureInterval(List<Subject> subjects, long startTimeMillis, long endTimeMillis)
             throws InterruptedException {
         var monitor = new UsageMonitor(subjects);
-        Thread.sleep(Math.max(0, startTimeMs - System.currentTimeMillis()));
+        Thread.sleep(Math.max(0, startTimeMillis - System.currentTimeMillis()));
         // The monotonic clock keeps the length right if a test steps this machine's clock.
-        long endNanos = System.nanoTime() + (endTimeMs - System.currentTimeMillis()) * 1_000_000;
+        long endNanos = System.nanoTime() + (endTimeMillis - System.currentTimeMillis()) * 1_000_000;
         monitor.sampleProcesses();
         monitor.cpuMicros.clear();
         monitor.diskWriteBytes.clear();
         monitor.addDirectorySizes(-1);
-        for (long remainingMs; (remainingMs = (endNanos - System.nanoTime()) / 1_000_000) > 0; ) {
-            Thread.sleep(Math.min(SAMPLE_INTERVAL_MS, remainingMs));
+        for (long remainingMillis; (remainingMillis = (endNanos - System.nanoTime()) / 1_000_000) > 0; ) {
+            Thread.sleep(Math.min(SAMPLE_INTERVAL_MILLIS, remainingMillis));
             monitor.sampleProcesses();
         }
         monitor.addDirectorySizes(1);

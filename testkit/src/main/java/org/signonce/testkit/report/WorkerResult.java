@@ -1,5 +1,6 @@
 package org.signonce.testkit.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import org.signonce.checker.CheckReport;
@@ -8,7 +9,7 @@ import org.signonce.testkit.workload.TrafficSpec;
 /**
  * Everything that one load generator process measured, in a form that merges with the other workers' results.
  *
- * @param startTimeMs the Unix time at which the measured interval began
+ * @param startTimeMillis the Unix time at which the measured interval began
  * @param seconds the attempts scheduled in each second of the measured interval
  * @param counters by snake_case name; merged by sum, or by maximum if the name starts with {@code max_}
  */
@@ -16,7 +17,7 @@ public record WorkerResult(
         int version,
         int workerIndex,
         int workerCount,
-        long startTimeMs,
+        @JsonProperty("start_time_ms") long startTimeMillis,
         List<AttemptStatistics> seconds,
         List<TrafficSpec.Phase> phases,
         Map<String, Long> counters,

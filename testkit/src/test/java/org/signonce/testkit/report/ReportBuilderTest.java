@@ -34,8 +34,8 @@ class ReportBuilderTest {
         assertThat(report.successRatio()).isEqualTo(60.0 / 63);
         assertThat(report.minWindowSuccessRatio()).isEqualTo(20.0 / 23);
         assertThat(report.phases()).extracting(BenchReport.Phase::successRatio).containsExactly(20.0 / 21, 40.0 / 42);
-        assertThat(report.latencyMs().p50()).isCloseTo(10, within(0.1));
-        assertThat(report.latencyMs().max()).isCloseTo(300, within(3.0));
+        assertThat(report.latencyMillis().p50()).isCloseTo(10, within(0.1));
+        assertThat(report.latencyMillis().max()).isCloseTo(300, within(3.0));
     }
 
     @Test
