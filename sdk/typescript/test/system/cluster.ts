@@ -141,7 +141,7 @@ test("taps whose request or acceptance was lost are reversed after a restart", a
   await waitForAccountBalance(wallet, 380n);
 });
 
-test("a copy of a wallet cannot spend the same range", async (context) => {
+test("a copy of a wallet cannot spend the same range, and recovers the coins outside it", async (context) => {
   const [directory, copyDirectory] = [mkdtempSync("wallet-"), mkdtempSync("wallet-")];
   const wallet = await createWallet(context, [1_000n], directory);
   cpSync(directory, copyDirectory, { recursive: true });
@@ -149,9 +149,14 @@ test("a copy of a wallet cannot spend the same range", async (context) => {
   context.after(() => copy.close());
   const terminal = await openTerminal(context);
 
-  assert.equal((await payInvoice(wallet, terminal, 280n)).outcome.kind, "accepted");
-  assert.deepEqual((await payInvoice(copy, terminal, 280n)).outcome, { kind: "refused", code: "conflict" });
+  assert.equal((await payInvoice(wallet, terminal, 100n)).outcome.kind, "accepted");
+  assert.deepEqual((await payInvoice(copy, terminal, 800n)).outcome, { kind: "refused", code: "conflict" });
+  assert.equal((await payInvoice(copy, terminal, 50n)).outcome.kind, "accepted");
   await terminal.awaitReversals(TIMEOUT_MILLIS);
+
+  await waitUntil(async () => (await copy.synchronize()).account === 700n);
+  const { spendable, pending, unsettled, awaitingReclaim } = await copy.synchronize();
+  assert.deepEqual([spendable, pending, unsettled, awaitingReclaim], [150n, 0n, 0n, 0n]);
 });
 
 test("a transfer becomes the recipient's lock, which stays spendable while its reclaim is queued", async (context) => {
