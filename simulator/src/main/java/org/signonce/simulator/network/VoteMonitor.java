@@ -22,6 +22,8 @@ import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.Message;
 
 /** Checks P1 and P2 on every vote that leaves a guarantor, even one that the network then loses. */
@@ -42,9 +44,10 @@ final class VoteMonitor {
     private final Map<LockKey, List<SignedRange>> signedRanges = new HashMap<>();
     private final Map<Hash, Set<PublicKey>> votersBySpend = new HashMap<>();
     private final Map<Hash, Request> firstRequests = new LinkedHashMap<>();
+    private final Map<PublicKey, Set<Spend>> requestsByOperator = new HashMap<>();
     private final Map<PublicKey, Long> convictionTimesNanos = new LinkedHashMap<>();
     private final List<Consumer<Spend>> honestVoteListeners = new ArrayList<>();
-    /** By spend, the operators that refused it and named a spend that really conflicts with it. */
+    /** By spend, the operators that refused it for a spend that really conflicts with it. */
     private final Map<Hash, Set<PublicKey>> refusersBySpend = new HashMap<>();
 
     VoteMonitor(Testbed testbed) {
@@ -114,16 +117,11 @@ final class VoteMonitor {
         }
         if (message.isRequest()) {
             if (!message.source().host().equals(RequestFuzzer.HOST)) {
-                decodePayments(message)
-                        .forEach(payment -> firstRequests.putIfAbsent(
-                                payment.id(), new Request(payment.spend(), testbed.simulation.getNowNanos())));
+                recordRequests(getOperator(message.destination()), decodePayments(message));
             }
             return;
         }
-        PublicKey operator = testbed.directory
-                .findOperator(message.source().organization())
-                .orElseThrow()
-                .key();
+        PublicKey operator = getOperator(message.source());
         decodeResponse(message, operator).ifPresent(response -> {
             List<Payment> payments = decodePayments(message);
             Set<Integer> refusedIndexes = new HashSet<>(
@@ -140,6 +138,18 @@ final class VoteMonitor {
                 }
             }
         });
+    }
+
+    private PublicKey getOperator(Endpoint node) {
+        return testbed.directory.findOperator(node.organization()).orElseThrow().key();
+    }
+
+    private void recordRequests(PublicKey operator, List<Payment> payments) {
+        for (Payment payment : payments) {
+            Request first = firstRequests.computeIfAbsent(
+                    payment.id(), _ -> new Request(payment.spend(), testbed.simulation.getNowNanos()));
+            requestsByOperator.computeIfAbsent(operator, _ -> new HashSet<>()).add(first.spend());
+        }
     }
 
     private static List<Payment> decodePayments(Message message) {
@@ -160,10 +170,17 @@ final class VoteMonitor {
         }
     }
 
-    /** A refusal that names no spend, as one for a coalesced record does, proves no conflict. */
+    /**
+     * A conflict refusal counts only if the owner has signed a conflicting spend: the one that it names or, if a union of
+     * replicas has merged both records, one that this operator was asked for.
+     */
     private void recordRefusal(PublicKey operator, Spend spend, VoteRefusal refusal) {
         Request named = firstRequests.get(refusal.conflictingSpendId());
-        if (named != null && named.spend().conflictsWith(spend)) {
+        boolean isJustified = named != null
+                ? named.spend().conflictsWith(spend)
+                : refusal.code() == RefusalCode.CONFLICT
+                        && requestsByOperator.getOrDefault(operator, Set.of()).stream().anyMatch(spend::conflictsWith);
+        if (isJustified) {
             refusersBySpend.computeIfAbsent(spend.id(), _ -> new HashSet<>()).add(operator);
         }
     }

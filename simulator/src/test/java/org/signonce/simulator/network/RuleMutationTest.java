@@ -105,7 +105,7 @@ class RuleMutationTest {
         rewriteResponses(
                 testbed,
                 LedgerMethods.GET_ACCOUNT_DETAILS,
-                account -> new AccountDetails(
+                account -> account.status().reversalKey() == null ? account : new AccountDetails(
                         new AccountStatus(0, 0, account.status().reversalKey()), 0, 0, account.creditedHeight()));
     }
 
