@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +29,14 @@ import org.signonce.simulator.network.NetworkSimulation;
 import org.signonce.simulator.network.Scenario;
 
 /**
- * Pins the released RPC messages. A line of the snapshot holds a method's ID, name and access rule and, if it is public or the simulator
- * calls it, a request and a response. Each message must decode to the same field values and encode to the same
- * bytes. With {@code -Dsignonce.recordWireFormat=true}, the test also writes new samples to {@code target}.
+ * Pins the RPC messages, in one snapshot for each version that added methods. A line holds a method's ID, name and access
+ * rule and, if the simulator has a sample, a request and a response. Each message must decode to the same field values and
+ * encode to the same bytes. With {@code -Dsignonce.recordWireFormat=true}, the test also writes the lines of the methods
+ * that are in no snapshot to {@code target}. Never change a released snapshot.
  */
 class WireFormatTest {
-    private static final Path SNAPSHOT = Path.of("src/test/resources/wire-format-1.txt");
+    private static final List<Path> SNAPSHOTS = List.of(
+            Path.of("src/test/resources/wire-format-1.txt"), Path.of("src/test/resources/wire-format-2.txt"));
     private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
     private static final int FIRST_TEST_METHOD_ID = 900;
     private static final int RECORDED_SEED_COUNT = 6;
@@ -51,11 +54,17 @@ class WireFormatTest {
     }
 
     @Test
-    void keepsTheEncodingOfEveryReleasedMethod() throws Exception {
-        if (Boolean.getBoolean("signonce.recordWireFormat")) {
-            recordSnapshot();
+    void keepsTheEncodingOfEveryMethod() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (Path snapshot : SNAPSHOTS) {
+            lines.addAll(Files.readAllLines(snapshot));
         }
-        List<String> lines = Files.readAllLines(SNAPSHOT);
+        Map<Integer, Method<?, ?>> unpinnedMethods = new TreeMap<>(methodsById);
+        lines.forEach(line -> unpinnedMethods.remove(Integer.valueOf(line.substring(0, line.indexOf(' ')))));
+        if (Boolean.getBoolean("signonce.recordWireFormat")) {
+            recordSnapshot(unpinnedMethods.values());
+        }
+        assertThat(unpinnedMethods.keySet()).as("the IDs of the methods that are in no snapshot").isEmpty();
         for (String line : lines) {
             String[] fields = line.split(" ", -1);
             Method<?, ?> method = methodsById.get(Integer.valueOf(fields[0]));
@@ -65,7 +74,7 @@ class WireFormatTest {
         }
     }
 
-    private void recordSnapshot() throws IOException, ReflectiveOperationException {
+    private static void recordSnapshot(Collection<Method<?, ?>> methods) throws IOException, ReflectiveOperationException {
         Map<Integer, Sample> samples = new TreeMap<>();
         for (long seed = 0; seed < RECORDED_SEED_COUNT; seed++) {
             NetworkSimulation.runModified(
@@ -83,7 +92,7 @@ class WireFormatTest {
         }
         SampleCorpus corpus = SampleCorpus.recordSimulations();
         List<String> lines = new ArrayList<>();
-        for (Method<?, ?> method : new TreeMap<>(methodsById).values()) {
+        for (Method<?, ?> method : methods) {
             if (method.access() == Access.PUBLIC) {
                 samples.computeIfAbsent(
                         method.id(),

@@ -24,7 +24,11 @@ class NetworkSimulationTest {
         assertThat(report.failuresBySeed()).isEmpty();
         assertThat(report.counters())
                 .containsKeys("tap.accepted", "tap.timed_out", "refusal.conflict", "refusal.lock_expired")
-                .containsKeys("failed_tap.returned", "certificate.claimed", "evidence", "intents_recovered", "refunds")
+                .containsKeys("failed_tap.returned", "certificate.claimed", "evidence", "intents_recovered")
+                .containsKeys("refund.refunded", "refund.insufficient_funds", "withdrawal.applied", "reversal_debts")
+                .containsKeys("final_reversal.voided", "final_reversal.refund_due", "replayed_reversals")
+                .containsKeys("respends", "partial_payments", "dilutions", "reversal_key_changes")
+                .containsKeys("after_restart.accepted", "after_restart.refused")
                 .containsKeys(Arrays.stream(FaultKind.values())
                         .map(kind -> "fault." + kind.name().toLowerCase(Locale.ROOT))
                         .toArray(String[]::new));
