@@ -30,3 +30,29 @@ back all guarantor disks must break P1, and rolling back the terminals' disks mu
 The vote monitor failed on the dishonest operator's undecodable answers. The audit once found the cheater 39 cents too
 rich: the cheater had stopped retrying a submission, so the monitor never saw the receipt of a claim that was paid. The
 cheater now retries until it has a receipt.
+
+## The rules for reserves, claims and reversals
+
+The monitors follow the stated rules and the protocol pages. They were written before the ledger and the gateway had those
+rules, and then failed on the old behavior: acceptance after a final reversal, withdrawal inside the window, and a convicted
+vote after a restart.
+
+- **The cheater starts late.** The first equivocation convicts the colluders, and after that every attack fails for that reason
+  alone. So it starts at a random time with a burst, or only after the faults. For the same reason the rule on settled coins
+  is checked on each honest vote, and not only on acceptances.
+- **Partial payments are checked without their order.** Receipts do not show the order inside a batch. Each spend's paid amount
+  has a lower and an upper bound from the heights, and their sum must equal the union of all certified ranges.
+- **Deadlines need a healthy network.** They apply from 15 s after the last fault or restart, since a lost call is repeated only
+  after its timeout.
+
+Two mistakes of the simulation:
+
+- Traffic began before the wallets had locked their funds, and the faults often kept them from ever doing so. In 200 seeds with
+  overload, 110,905 taps ended as `insufficient_funds` and 12,052 were sent. Only the counters showed it. With funded
+  wallets, 100 seeds send 51,684.
+- Seed 87 reported a late failed tap of a wallet on two devices. An operator had voted for it, and a failover then merged
+  that record with an unacknowledged, conflicting one, so its refusal named no spend. That is the specified behavior. The monitor
+  now accepts an unnamed conflict if that operator was really asked for a conflicting spend.
+
+Four of the eleven mutants in `RuleMutationTest` only falsify the ledger's answers, because a decorator cannot change what the
+ledger pays. They show that the monitor compares the right values, not that it would see every such defect.

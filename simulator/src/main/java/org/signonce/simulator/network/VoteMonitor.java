@@ -15,6 +15,7 @@ import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
@@ -22,7 +23,6 @@ import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.protocol.RefusalCode;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.Message;
 
@@ -179,7 +179,8 @@ final class VoteMonitor {
         boolean isJustified = named != null
                 ? named.spend().conflictsWith(spend)
                 : refusal.code() == RefusalCode.CONFLICT
-                        && requestsByOperator.getOrDefault(operator, Set.of()).stream().anyMatch(spend::conflictsWith);
+                        && requestsByOperator.getOrDefault(operator, Set.of()).stream()
+                                .anyMatch(spend::conflictsWith);
         if (isJustified) {
             refusersBySpend.computeIfAbsent(spend.id(), _ -> new HashSet<>()).add(operator);
         }

@@ -35,8 +35,8 @@ import org.signonce.simulator.network.Scenario;
  * that are in no snapshot to {@code target}. Never change a released snapshot.
  */
 class WireFormatTest {
-    private static final List<Path> SNAPSHOTS = List.of(
-            Path.of("src/test/resources/wire-format-1.txt"), Path.of("src/test/resources/wire-format-2.txt"));
+    private static final List<Path> SNAPSHOTS =
+            List.of(Path.of("src/test/resources/wire-format-1.txt"), Path.of("src/test/resources/wire-format-2.txt"));
     private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
     private static final int FIRST_TEST_METHOD_ID = 900;
     private static final int RECORDED_SEED_COUNT = 6;
@@ -64,7 +64,9 @@ class WireFormatTest {
         if (Boolean.getBoolean("signonce.recordWireFormat")) {
             recordSnapshot(unpinnedMethods.values());
         }
-        assertThat(unpinnedMethods.keySet()).as("the IDs of the methods that are in no snapshot").isEmpty();
+        assertThat(unpinnedMethods.keySet())
+                .as("the IDs of the methods that are in no snapshot")
+                .isEmpty();
         for (String line : lines) {
             String[] fields = line.split(" ", -1);
             Method<?, ?> method = methodsById.get(Integer.valueOf(fields[0]));
@@ -74,7 +76,8 @@ class WireFormatTest {
         }
     }
 
-    private static void recordSnapshot(Collection<Method<?, ?>> methods) throws IOException, ReflectiveOperationException {
+    private static void recordSnapshot(Collection<Method<?, ?>> methods)
+            throws IOException, ReflectiveOperationException {
         Map<Integer, Sample> samples = new TreeMap<>();
         for (long seed = 0; seed < RECORDED_SEED_COUNT; seed++) {
             NetworkSimulation.runModified(

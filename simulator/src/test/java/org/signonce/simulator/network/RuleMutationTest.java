@@ -105,8 +105,13 @@ class RuleMutationTest {
         rewriteResponses(
                 testbed,
                 LedgerMethods.GET_ACCOUNT_DETAILS,
-                account -> account.status().reversalKey() == null ? account : new AccountDetails(
-                        new AccountStatus(0, 0, account.status().reversalKey()), 0, 0, account.creditedHeight()));
+                account -> account.status().reversalKey() == null
+                        ? account
+                        : new AccountDetails(
+                                new AccountStatus(0, 0, account.status().reversalKey()),
+                                0,
+                                0,
+                                account.creditedHeight()));
     }
 
     private static void ignorePolicyChanges(Testbed testbed) {
