@@ -27,3 +27,13 @@ The first release froze a convicted operator's bond for ever. Its remainder can 
 ## Committees
 
 Only partition 0 has the bonds, so it publishes the list of underbonded committees when that changes. A copy of all bonds in each partition would reopen a committee one batch sooner, at the price of a broadcast for each posting.
+
+## Naming every equivocator
+
+Comparing only four conflicts let a cheater put four one-coin conflicts of an unbonded operator in front of a conflict of 90,000: the victim got nothing, and the bonded equivocator was not convicted.
+Reading every conflicting certificate costs up to a 4 MiB log record each. Instead, each history record holds its certificate's voter mask, for 2 to 5 more bytes, and only a certificate that adds an equivocator is read.
+
+## Length of the window
+
+A window of exactly the accept margin ended up to one batch and 5% too early, so a cheater's own claim took the whole bond before a timely certificate arrived. The default now covers both.
+Deferring only the second rank would pay the victims 92 minutes sooner at the default settings, but timely first-rank claims would still fall into different windows.

@@ -8,8 +8,8 @@ import org.signonce.protocol.NetworkParameters;
 /**
  * The tuning of a ledger node. A missing key, or 0, selects its default.
  *
- * @param claimWindowMillis the ledger time from the first claim against a bond until it pays; by default the accept
- *     margin, within which every accepted certificate reaches the ledger. Only partition 0 uses it.
+ * @param claimWindowMillis the ledger time from the first claim against a bond until it pays; by default slightly
+ *     more than the accept margin, within which every accepted certificate reaches the ledger. Only partition 0 uses it.
  * @param maxBacklogBytes submissions are refused as overloaded while this many bytes wait for a receipt
  * @param snapshotIntervalBytes the least log growth between snapshots; a larger state raises it to its own size
  * @param indexBucketCount the buckets, at 8 bytes each, of the on-disk index of operations and closed locks; a change
@@ -54,8 +54,15 @@ public record LedgerConfig(
         return new LedgerConfig(0, 0, 0, 0);
     }
 
+    /**
+     * The default lets no early claim drain a bond before a timely certificate arrives. Ledger time can run 5% fast, the
+     * first claim can arrive at the end of its batch, and a bond pays before it receives the claims of the closing batch.
+     */
     long resolveClaimWindowMillis(NetworkParameters parameters) {
-        return claimWindowMillis == 0 ? parameters.acceptMarginMillis() : claimWindowMillis;
+        long marginMillis = parameters.acceptMarginMillis();
+        return claimWindowMillis == 0
+                ? marginMillis + Math.ceilDiv(marginMillis, 20) + 2 * parameters.batchIntervalMillis()
+                : claimWindowMillis;
     }
 
     long resolveReversalWindowMillis(NetworkParameters parameters) {

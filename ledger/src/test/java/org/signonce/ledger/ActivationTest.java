@@ -114,6 +114,8 @@ class ActivationTest {
         assertThat(ledger.getSpendDetails(overlapping.spend()).outstandingAmount())
                 .isEqualTo(100);
         assertThat(ledger.getSpendDetails(reversed).refunds().receivedAmount()).isZero();
+        assertThat(ledger.submit(new Operation.RevokeReversalKey(), ledger.keys.createKey()).outcome())
+                .isEqualTo(Outcome.INVALID_TERMS);
         assertThat(ledger.submit(new Operation.SetMinBond(1), ledger.keys.issuerKey)
                         .outcome())
                 .isEqualTo(Outcome.INVALID_TERMS);

@@ -126,6 +126,43 @@ class ClaimTest {
         assertAmounts(payment, 0, 100, 200);
     }
 
+    /** Member 3 equivocates on the lowest coins, and member 2, which has no bond, on each later coin. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 100})
+    void everyEquivocatorIsLiableBehindManySmallConflicts(int smallConflictCount) {
+        PublicKey bondedEquivocator = ledger.keys.committee.operators().get(3);
+        ledger.postBond(bondedEquivocator, 100_000);
+        ledger.submit(ledger.certify(ledger.createSpend(lock, 0, 90_000, owner), 0, 1, 3));
+        IntStream.range(0, smallConflictCount).forEach(index -> settle(lock, 90_000 + index, 1));
+        ledger.restartAll();
+        Certificate payment = certify(ledger.createSpend(lock, 0, 90_000 + smallConflictCount, firstMerchant));
+        ledger.awaitConfirmed(ledger.submitAsAcquirer(payment).height() + SimulatedLedger.CLAIM_WINDOW_BATCHES);
+
+        assertAmounts(payment, 0, payment.spend().amount(), 0);
+        assertThat(ledger.keys.committee.operators())
+                .filteredOn(operator -> ledger.getBondDetails(operator).status().isFrozen())
+                .containsExactly(equivocator, bondedEquivocator);
+    }
+
+    /** Ledger time can run 5% faster than the wall clock by which a gateway meets the accept margin. */
+    @Test
+    void ownClaimCannotDrainTheBondWithinTheAcceptMarginByDefault() {
+        ledger.config = new LedgerConfig(0, 1 << 20, 4096, 16, ledger.config.reversalWindowMillis(), 0L);
+        ledger.restartAll();
+        ledger.postBond(equivocator, 1000);
+        settle(lock, 0, 100_000);
+        Certificate payment = certify(ledger.createSpend(lock, 0, 300, firstMerchant));
+        long height = ledger.submit(certify(ledger.createSpend(lock, 0, 100_000, owner))).height();
+        long arrivalHeight = height + SimulatedLedger.ACCEPT_MARGIN_BATCHES * 105 / 100;
+        while (ledger.getSealedHeight() < arrivalHeight - 1) {
+            ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
+        }
+        assertThat(ledger.submitAsAcquirer(payment).height()).isEqualTo(arrivalHeight);
+        ledger.awaitConfirmed(arrivalHeight + 2);
+
+        assertAmounts(payment, 0, 300, 0);
+    }
+
     /** With 1,200 spends the lock's lowest gaps are merged, and their payment needs two entries. */
     @ParameterizedTest
     @ValueSource(ints = {10, 1200})

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 
@@ -81,6 +85,63 @@ class ReversalKeyTest {
                 .containsExactlyElementsOf(
                         accounts.stream().map(SigningKey::getPublicKey).sorted().toList());
         assertThat(List.of(first.checksum(), second.checksum())).containsOnly(checksum);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revokedKeyHasNoAuthorityAndNoAccounts(boolean isReplaced) {
+        SigningKey otherMerchant = ledger.keys.createKey();
+        register(otherMerchant, oldKey);
+        register(merchant, oldKey);
+        SignedSpend settled = ledger.createSpend(lock, 0, 700, merchant);
+        SignedSpend uncertified = ledger.createSpend(lock, 700, 1, merchant);
+        ledger.submit(ledger.certify(settled));
+        if (isReplaced) {
+            register(merchant, newKey);
+        }
+        revoke(oldKey);
+        // This log growth triggers a snapshot that includes the revocation.
+        ledger.fundLocks(Stream.generate(ledger.keys::createKey).limit(300).toList(), 1, SimulatedLedger.DISTANT_HEIGHT);
+        ledger.restartAll();
+
+        assertThat(Stream.of(settled, uncertified).map(spend -> reverse(spend, oldKey)))
+                .containsOnly(Outcome.UNAUTHORIZED);
+        assertThat(ledger.submit(new Operation.Refund(settled.spend(), 1), oldKey).outcome())
+                .isEqualTo(Outcome.UNAUTHORIZED);
+        assertThat(Stream.of(0, 1, 2).map(partition -> getPage(partition, null, 8)))
+                .allMatch(page -> page.accounts().isEmpty() && page.checksum() == 0);
+        assertThat(ledger.getAccount(otherMerchant.getPublicKey()).reversalKey()).isNull();
+        assertThat(ledger.submit(new Operation.RegisterReversalKey(oldKey.getPublicKey()), merchant).outcome())
+                .isEqualTo(Outcome.INVALID_TERMS);
+        register(merchant, newKey);
+        assertThat(reverse(settled, oldKey)).isEqualTo(Outcome.UNAUTHORIZED);
+        assertThat(reverse(settled, newKey)).isEqualTo(Outcome.REFUND_DUE);
+    }
+
+    @Test
+    void registrationInTheBatchOfTheRevocationGrantsNoAuthority() {
+        List<SignedOperation> operations = List.of(
+                ledger.client.signOperation(new Operation.RevokeReversalKey(), oldKey),
+                ledger.client.signOperation(new Operation.RegisterReversalKey(oldKey.getPublicKey()), merchant));
+        List<Decision> decisions = ledger.call(callback -> ledger.client.submitOperations(operations, callback));
+        ledger.awaitConfirmed(decisions.getLast().height());
+
+        assertThat(reverse(ledger.createSpend(lock, 0, 1, merchant), oldKey)).isEqualTo(Outcome.UNAUTHORIZED);
+    }
+
+    @Test
+    void revocationSignedByTheMerchantDoesNotAffectItsReversalKey() {
+        register(merchant, oldKey);
+        revoke(merchant);
+
+        assertThat(Stream.of(oldKey, merchant).map(signer -> reverse(ledger.createSpend(lock, 0, 1, merchant), signer)))
+                .containsOnly(Outcome.VOIDED);
+    }
+
+    private void revoke(SigningKey key) {
+        Decision decision = ledger.submit(new Operation.RevokeReversalKey(), key);
+        assertThat(decision.outcome()).isEqualTo(Outcome.APPLIED);
+        ledger.awaitConfirmed(decision.height());
     }
 
     private long register(SigningKey account, SigningKey key) {

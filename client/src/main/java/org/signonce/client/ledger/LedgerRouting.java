@@ -45,6 +45,7 @@ public record LedgerRouting(NetworkDirectory directory) {
             case Operation.Refund refund -> getSpendPartition(refund.spend());
             case Operation.ReleaseBond _,
                     Operation.RegisterReversalKey _,
+                    Operation.RevokeReversalKey _,
                     Operation.RegisterOperator _,
                     Operation.RegisterCommittee _,
                     Operation.RetireCommittee _,

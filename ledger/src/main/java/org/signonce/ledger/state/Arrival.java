@@ -8,6 +8,10 @@ record Arrival(Command.SettleCertificates command, long logPosition, int index) 
         return command.spends().get(index).spend();
     }
 
+    int getVoterMask() {
+        return command.voterMasks()[index];
+    }
+
     /** A gateway takes a spend to another key's account only from a merchant with a credential. */
     boolean hasPriority() {
         return command.isFromAcquirer() && Settlement.isMerchantPayment(getSpend());

@@ -115,7 +115,7 @@ final class Claims {
             LockEntry lock = inputLocks.get(index);
             Input input = spend.inputs().get(index);
             List<Input> ranges = lock.isLive() ? spends.findUnspentRanges(lock, input) : List.of();
-            spends.recordPartialSettlement(spend, lock, ranges, decision, arrival.logPosition(), arrival.index());
+            spends.recordPartialSettlement(arrival, lock, ranges, decision);
             for (int first = 0; first < ranges.size(); first += MAX_RANGES_PER_ENTRY) {
                 IntervalSet coins = IntervalSet.ofBounds(
                         ranges.subList(first, Math.min(ranges.size(), first + MAX_RANGES_PER_ENTRY)).stream()

@@ -28,6 +28,7 @@ final class OperationRunner {
     private final Bonds bonds;
     private final RegistryReplica registry;
     private final Reversals reversals;
+    private final ReversalKeys reversalKeys;
     private final PolicyPublisher policy;
     private final Rules rules;
     private final BatchArchive archive;
@@ -44,6 +45,7 @@ final class OperationRunner {
         reclaims = data.reclaims();
         bonds = data.bonds();
         registry = data.registry();
+        reversalKeys = data.reversalKeys();
         rules = data.rules();
         archive = data.archive();
         this.reversals = reversals;
@@ -68,14 +70,9 @@ final class OperationRunner {
             case Operation.PostBond posting ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
             case Operation.Refund refund -> runRefund(signed, refund, 0);
-            case Operation.RegisterReversalKey _ ->
-                runOnce(
-                        signed,
-                        /* recordsRefusal= */ false,
-                        () -> {
-                            batch.broadcast(new Credit.Registration(signer, signed.operation()));
-                            return Outcome.APPLIED;
-                        });
+            case Operation.RegisterReversalKey(PublicKey key) ->
+                updateReversalKeys(signed, /* isPermitted= */ !reversalKeys.isRevoked(key));
+            case Operation.RevokeReversalKey _ -> updateReversalKeys(signed, /* isPermitted= */ batch.isVersion2());
             case Operation.Issue issue -> runAsIssuer(signed, () -> issue(signed, issue));
             case Operation.ReleaseBond release -> runAsIssuer(signed, () -> releaseBond(signed, release.operator()));
             case Operation.RegisterOperator registration ->
@@ -127,6 +124,16 @@ final class OperationRunner {
         return signed.signer().equals(parameters.issuerKey())
                 ? runOnce(signed, /* recordsRefusal= */ false, action)
                 : batch.decide(Outcome.UNAUTHORIZED);
+    }
+
+    private Decision updateReversalKeys(SignedOperation signed, boolean isPermitted) {
+        return runOnce(signed, /* recordsRefusal= */ false, () -> {
+            if (!isPermitted) {
+                return Outcome.INVALID_TERMS;
+            }
+            batch.broadcast(new Credit.Registration(signed.signer(), signed.operation()));
+            return Outcome.APPLIED;
+        });
     }
 
     private Outcome issue(SignedOperation signed, Operation.Issue issue) {

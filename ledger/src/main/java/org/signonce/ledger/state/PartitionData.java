@@ -39,7 +39,7 @@ record PartitionData(
         RegistryReplica registry = new RegistryReplica(setup.routing().directory(), batch);
         LockTable locks = new LockTable(historyIndex, setup.hashSeed());
         SpendFeed spendFeed = new SpendFeed(batch, registry);
-        SpendRecords spends = new SpendRecords(locks, new SpendHistory(networkId, history), historyIndex, spendFeed);
+        SpendRecords spends = new SpendRecords(locks, new SpendHistory(networkId, history), historyIndex, spendFeed, batch);
         return new PartitionData(
                 historyIndex,
                 batch,
@@ -70,7 +70,7 @@ record PartitionData(
         rules.save(writer);
         reserves.save(writer);
         claims.save(writer);
-        reversalKeys.saveReplacedKeys(writer);
+        reversalKeys.saveFormerKeys(writer);
         writer.write(registry.getPolicy());
         historyIndex.save(writer);
         batch.save(writer);
@@ -90,7 +90,7 @@ record PartitionData(
             rules.restore(reader);
             reserves.restore(reader);
             claims.restore(reader);
-            reversalKeys.restoreReplacedKeys(reader);
+            reversalKeys.restoreFormerKeys(reader);
             registry.setPolicy((Credit.Policy) Credit.readFrom(reader));
         }
         historyIndex.restore(reader);

@@ -235,6 +235,8 @@ public final class PartitionState {
             case Credit.Conviction(Evidence evidence) -> data.registry().convict(evidence);
             case Credit.Registration(PublicKey account, Operation.RegisterReversalKey(PublicKey key)) ->
                 data.reversalKeys().register(account, key, data.rules().getGraceEndHeight(getClosedHeight()));
+            case Credit.Registration(PublicKey key, Operation.RevokeReversalKey _) ->
+                data.reversalKeys().revoke(key);
             case Credit.Registration registration -> data.registry().apply(registration, getClosedHeight());
             case Credit.Policy received -> {
                 // The coordinator's own copy may already be newer.

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
@@ -16,7 +18,10 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** One partition's copy of the accounts' reversal keys, and of the replaced keys that may still reverse. */
+/**
+ * One partition's copy of the accounts' reversal keys, and of the replaced keys that may still reverse. A revoked key
+ * stays in the maps, and every lookup omits it.
+ */
 final class ReversalKeys {
     private record Grant(PublicKey account, PublicKey key) {}
 
@@ -29,9 +34,10 @@ final class ReversalKeys {
     private final Map<PublicKey, PublicKey> keysByAccount = new LinkedHashMap<>();
     private final Map<PublicKey, AccountSet> accountSetsByKey = new HashMap<>();
     private final Map<Grant, Long> graceEndHeights = new LinkedHashMap<>();
+    private final Set<PublicKey> revokedKeys = new LinkedHashSet<>();
 
     ReversalKeyPage getAccounts(ReversalKeyQuery query, long sealedHeight) {
-        AccountSet set = accountSetsByKey.getOrDefault(query.reversalKey(), new AccountSet());
+        AccountSet set = isRevoked(query.reversalKey()) ? new AccountSet() : accountSetsByKey.getOrDefault(query.reversalKey(), new AccountSet());
         List<PublicKey> accounts = new ArrayList<>();
         Iterator<PublicKey> remaining = (query.previousAccount() == null
                         ? set.accounts
@@ -45,12 +51,21 @@ final class ReversalKeys {
 
     @Nullable
     PublicKey findKey(PublicKey account) {
-        return keysByAccount.get(account);
+        PublicKey key = keysByAccount.get(account);
+        return key == null || isRevoked(key) ? null : key;
+    }
+
+    boolean isRevoked(PublicKey key) {
+        return revokedKeys.contains(key);
+    }
+
+    void revoke(PublicKey key) {
+        revokedKeys.add(key);
     }
 
     /** Returns the last batch of the grace period of a replaced {@code key}, or 0 if it has none. */
     long getGraceEndHeight(PublicKey account, PublicKey key) {
-        return graceEndHeights.getOrDefault(new Grant(account, key), 0L);
+        return isRevoked(key) ? 0 : graceEndHeights.getOrDefault(new Grant(account, key), 0L);
     }
 
     /** @param graceEndHeight for the key that this one replaces, or 0 if that loses its authority at once */
@@ -81,13 +96,14 @@ final class ReversalKeys {
         SnapshotParts.readEach(reader, () -> register(PublicKey.readFrom(reader), PublicKey.readFrom(reader), 0));
     }
 
-    void saveReplacedKeys(ByteWriter writer) {
-        writer.writeVarint(graceEndHeights.size());
+    void saveFormerKeys(ByteWriter writer) {
+        writer.writeList(List.copyOf(revokedKeys)).writeVarint(graceEndHeights.size());
         graceEndHeights.forEach((grant, height) ->
                 writer.write(grant.account()).write(grant.key()).writeVarint(height));
     }
 
-    void restoreReplacedKeys(ByteReader reader) {
+    void restoreFormerKeys(ByteReader reader) {
+        revokedKeys.addAll(SnapshotParts.readAll(reader, PublicKey::readFrom));
         SnapshotParts.readEach(
                 reader,
                 () -> graceEndHeights.put(

@@ -94,7 +94,7 @@ final class Settlement {
         }
         List<SpendHistory.SpentRange> conflicts = spends.findConflicts(spend, inputLocks);
         if (!conflicts.isEmpty()) {
-            List<PublicKey> equivocators = publishEvidence(arrival, conflicts);
+            List<PublicKey> equivocators = publishEvidence(arrival, spends.completeConflicts(arrival, inputLocks, conflicts));
             decision = batch.decide(annotation.reversal == null ? Outcome.CLAIMED : Outcome.CLAIM_VOIDED);
             annotation.claim = decision;
             addSpendEntry(arrival, decision, outcomeIds);
@@ -112,7 +112,7 @@ final class Settlement {
             return batch.decide(Outcome.LOCK_RECLAIMED);
         }
         decision = batch.decide(creditPayee(arrival, annotation));
-        spends.recordSettlement(spend, inputLocks, decision, arrival.logPosition(), arrival.index());
+        spends.recordSettlement(arrival, inputLocks, decision);
         addSpendEntry(arrival, decision, outcomeIds);
         return decision;
     }
@@ -121,7 +121,7 @@ final class Settlement {
         certificateCount++;
         outcomeIds[arrival.index()] = (byte) decision.outcome().getId();
         batch.addEntry(Entries.encodeSpend(
-                decision.outcome(), arrival.command().voterMasks()[arrival.index()], arrival.getSpend()));
+                decision.outcome(), arrival.getVoterMask(), arrival.getSpend()));
     }
 
     private static boolean areAllLive(List<LockEntry> locks) {

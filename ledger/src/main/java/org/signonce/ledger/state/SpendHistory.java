@@ -27,17 +27,32 @@ final class SpendHistory {
     private static final int LEAF_CAPACITY = 16;
     private static final int NODE_CAPACITY = 16;
 
-    /** One input of a settled spend, and the certificate's location in the log. */
-    record SpentRange(Hash spendId, long offset, long amount, Decision decision, long logPosition, int bundleIndex)
+    /**
+     * One input of a settled spend, and the certificate's location in the log.
+     *
+     * @param voterMask the members with a valid vote in the certificate, or 0 under rules version 1
+     */
+    record SpentRange(
+            Hash spendId, long offset, long amount, Decision decision, long logPosition, int bundleIndex, int voterMask)
             implements Encodable {
+        /** The mask shares a varint with the index, so a record of the first release decodes with a mask of 0. */
+        private static final int BUNDLE_INDEX_BITS = 16;
+
         static SpentRange readFrom(ByteReader reader) {
+            Hash spendId = Hash.readFrom(reader);
+            long offset = reader.readVarint();
+            long amount = reader.readVarint();
+            Decision decision = Decision.readFrom(reader);
+            long logPosition = reader.readVarint();
+            long indexAndMask = reader.readVarint();
             return new SpentRange(
-                    Hash.readFrom(reader),
-                    reader.readVarint(),
-                    reader.readVarint(),
-                    Decision.readFrom(reader),
-                    reader.readVarint(),
-                    SnapshotParts.readInt(reader));
+                    spendId,
+                    offset,
+                    amount,
+                    decision,
+                    logPosition,
+                    (int) (indexAndMask & ((1 << BUNDLE_INDEX_BITS) - 1)),
+                    (int) (indexAndMask >>> BUNDLE_INDEX_BITS));
         }
 
         long end() {
@@ -47,7 +62,7 @@ final class SpendHistory {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.write(spendId).writeVarint(offset).writeVarint(amount).write(decision);
-            writer.writeVarint(logPosition).writeVarint(bundleIndex);
+            writer.writeVarint(logPosition).writeVarint(((long) voterMask << BUNDLE_INDEX_BITS) | bundleIndex);
         }
     }
 

@@ -19,19 +19,21 @@ import org.signonce.protocol.crypto.Hash;
 
 /** Looks up and annotates what has happened to a spend. Its first input's lock is where both are found. */
 final class SpendRecords {
-    /** Bounds the certificates from which one conflicting spend yields evidence. It does not bound what is paid. */
+    /** Bounds the certificates that are compared with a conflicting spend regardless of their voters. */
     private static final int MAX_CONFLICTS = 4;
 
     private final LockTable locks;
     private final SpendHistory spendHistory;
     private final HistoryIndex historyIndex;
     private final SpendFeed spendFeed;
+    private final OpenBatch batch;
 
-    SpendRecords(LockTable locks, SpendHistory spendHistory, HistoryIndex historyIndex, SpendFeed spendFeed) {
+    SpendRecords(LockTable locks, SpendHistory spendHistory, HistoryIndex historyIndex, SpendFeed spendFeed, OpenBatch batch) {
         this.locks = locks;
         this.spendHistory = spendHistory;
         this.historyIndex = historyIndex;
         this.spendFeed = spendFeed;
+        this.batch = batch;
     }
 
     /** Adds the lock of each input to {@code inputLocks} and returns null, or returns why an input is invalid. */
@@ -80,6 +82,32 @@ final class SpendRecords {
         return recordsBySpendId.isEmpty() ? List.of() : List.copyOf(recordsBySpendId.values());
     }
 
+    /**
+     * Returns {@code conflicts}, and one more for each voter of {@code arrival} that equivocated only on other spends.
+     * Small conflicts thus cannot hide an equivocator, and the committee's size still bounds the certificates to read.
+     */
+    List<SpendHistory.SpentRange> completeConflicts(
+            Arrival arrival, List<LockEntry> inputLocks, List<SpendHistory.SpentRange> conflicts) {
+        if (!batch.isVersion2()) {
+            return conflicts;
+        }
+        List<SpendHistory.SpentRange> completed = new ArrayList<>(conflicts);
+        int remainingVoterMask = arrival.getVoterMask();
+        for (SpendHistory.SpentRange conflict : conflicts) {
+            remainingVoterMask &= ~conflict.voterMask();
+        }
+        for (int index = 0; index < inputLocks.size() && remainingVoterMask != 0; index++) {
+            Input input = arrival.getSpend().inputs().get(index);
+            for (SpendHistory.SpentRange record : findOverlaps(inputLocks.get(index), input, Integer.MAX_VALUE)) {
+                if ((record.voterMask() & remainingVoterMask) != 0) {
+                    remainingVoterMask &= ~record.voterMask();
+                    completed.add(record);
+                }
+            }
+        }
+        return completed;
+    }
+
     /** Returns the maximal ranges of {@code input} that no spend has consumed, in ascending order. */
     List<Input> findUnspentRanges(LockEntry lock, Input input) {
         IntervalSet spent = lock.spentCoins().ranges();
@@ -107,18 +135,16 @@ final class SpendRecords {
     }
 
     /** Consumes the inputs, all of which are unspent ranges of live locks. */
-    void recordSettlement(
-            Spend spend, List<LockEntry> inputLocks, Decision decision, long logPosition, int bundleIndex) {
+    void recordSettlement(Arrival arrival, List<LockEntry> inputLocks, Decision decision) {
         for (int index = 0; index < inputLocks.size(); index++) {
-            consumeRange(spend, inputLocks.get(index), spend.inputs().get(index), decision, logPosition, bundleIndex);
+            consumeRange(arrival, inputLocks.get(index), arrival.getSpend().inputs().get(index), decision);
         }
     }
 
     /** Consumes {@code ranges}, which {@link #findUnspentRanges} returned for the live {@code lock}. */
-    void recordPartialSettlement(
-            Spend spend, LockEntry lock, List<Input> ranges, Decision decision, long logPosition, int bundleIndex) {
+    void recordPartialSettlement(Arrival arrival, LockEntry lock, List<Input> ranges, Decision decision) {
         for (Input range : ranges) {
-            consumeRange(spend, locks.getEntry(lock.row()), range, decision, logPosition, bundleIndex);
+            consumeRange(arrival, locks.getEntry(lock.row()), range, decision);
         }
     }
 
@@ -146,10 +172,12 @@ final class SpendRecords {
         historyIndex.put(HistoryIndex.Kind.SPEND_ANNOTATION, spendId, annotation);
     }
 
-    private void consumeRange(
-            Spend spend, LockEntry lock, Input range, Decision decision, long logPosition, int bundleIndex) {
+    private void consumeRange(Arrival arrival, LockEntry lock, Input range, Decision decision) {
+        Spend spend = arrival.getSpend();
+        // The history file of the first release has no masks, and a replay of its log must lead to the same decisions.
+        int voterMask = batch.isVersion2() ? arrival.getVoterMask() : 0;
         SpendHistory.SpentRange record = new SpendHistory.SpentRange(
-                spend.id(), range.offset(), range.amount(), decision, logPosition, bundleIndex);
+                spend.id(), range.offset(), range.amount(), decision, arrival.logPosition(), arrival.index(), voterMask);
         boolean isRightmost = range.offset() >= lock.spentCoins().ranges().getHighestEnd();
         locks.spend(lock, range, spendHistory.add(lock.historyCursor(), record, isRightmost));
         spendFeed.add(spend, range, lock.terms());

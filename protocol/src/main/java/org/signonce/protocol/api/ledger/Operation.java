@@ -32,6 +32,7 @@ public sealed interface Operation extends Encodable {
             case SetMinQuorumOverlap.TAG ->
                 new SetMinQuorumOverlap(reader.readBoundedInt("quorum overlap", Integer.MAX_VALUE));
             case SetMinBond.TAG -> new SetMinBond(reader.readVarint());
+            case RevokeReversalKey.TAG -> new RevokeReversalKey();
             default -> throw new DecodeException("unknown operation tag " + tag);
         };
     }
@@ -226,6 +227,19 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeVarint(amount);
+        }
+    }
+
+    /**
+     * Permanently ends the signer's authority as a reversal key, current or replaced, from the next batch on. Only the key
+     * itself can sign, so no merchant can prevent the reversal of a failed tap.
+     */
+    record RevokeReversalKey() implements Operation {
+        private static final int TAG = 15;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG);
         }
     }
 }

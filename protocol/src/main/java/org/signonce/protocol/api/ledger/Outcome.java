@@ -42,7 +42,7 @@ public enum Outcome implements Encodable {
     INSUFFICIENT_FUNDS(41),
     /**
      * The committee of a new lock is not open, or the fallback time has passed or is too distant. Also a new committee
-     * that is below the policy, and a change of the policy that the ledger does not permit.
+     * that is below the policy, a change of the policy that the ledger does not permit, and a revoked reversal key.
      */
     INVALID_TERMS(42),
     ALREADY_REGISTERED(43),
