@@ -9,8 +9,11 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
@@ -23,6 +26,7 @@ import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -114,7 +118,8 @@ class ActivationTest {
         assertThat(ledger.getSpendDetails(overlapping.spend()).outstandingAmount())
                 .isEqualTo(100);
         assertThat(ledger.getSpendDetails(reversed).refunds().receivedAmount()).isZero();
-        assertThat(ledger.submit(new Operation.RevokeReversalKey(), ledger.keys.createKey()).outcome())
+        assertThat(ledger.submit(new Operation.RevokeReversalKey(), ledger.keys.createKey())
+                        .outcome())
                 .isEqualTo(Outcome.INVALID_TERMS);
         assertThat(ledger.submit(new Operation.SetMinBond(1), ledger.keys.issuerKey)
                         .outcome())
@@ -126,6 +131,27 @@ class ActivationTest {
         awaitVersion2();
         assertThat(ledger.getClaimTotals(merchant)).isEqualTo(new ClaimTotals(1, 100, 100, 0));
         new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    /** A primary that returns to the first release cannot decode an operation of rules version 2 in its log. */
+    @Test
+    void newOperationsAreNotLoggedUnderTheOldRules() throws IOException {
+        loadDisks(1, true);
+        ledger.releasedMachines.add(ledger.getPrimary(1));
+        ledger.machines.forEach(ledger::start);
+        List<SignedOperation> operations = Stream.of(
+                        new Operation.RegisterReversalKey(victim.getPublicKey()),
+                        new Operation.SetMinBond(1),
+                        new Operation.SetMinQuorumOverlap(5),
+                        new Operation.RevokeReversalKey())
+                .map(operation -> ledger.client.signOperation(operation, owner))
+                .toList();
+        ledger.<List<Decision>>call(callback -> ledger.client.submitOperations(operations, callback));
+
+        String logHex = readLogHex(ledger.getPrimary(0).getDisk());
+        assertThat(operations)
+                .filteredOn(signed -> logHex.contains(HexFormat.of().formatHex(signed.encode())))
+                .containsExactly(operations.getFirst());
     }
 
     /** Payments, reversals and refunds continue while nodes lose power around the activation. */
@@ -206,6 +232,19 @@ class ActivationTest {
         }
         // The run that wrote the disks drew its keys from the same sequence.
         ledger.keys.random.setSeed(-seed);
+    }
+
+    private static String readLogHex(SimulatedDisk disk) throws IOException {
+        StringBuilder hex = new StringBuilder();
+        for (String fileName : disk.listFiles()) {
+            if (fileName.endsWith(".log")) {
+                DiskFile file = disk.open(fileName);
+                ByteBuffer bytes = ByteBuffer.allocate((int) file.getSize());
+                file.read(0, bytes);
+                hex.append(HexFormat.of().formatHex(bytes.array()));
+            }
+        }
+        return hex.toString();
     }
 
     private static SimulatedDisk readDisk(Path directory, boolean hasSnapshots) throws IOException {

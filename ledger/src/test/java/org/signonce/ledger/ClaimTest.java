@@ -152,7 +152,8 @@ class ClaimTest {
         ledger.postBond(equivocator, 1000);
         settle(lock, 0, 100_000);
         Certificate payment = certify(ledger.createSpend(lock, 0, 300, firstMerchant));
-        long height = ledger.submit(certify(ledger.createSpend(lock, 0, 100_000, owner))).height();
+        long height = ledger.submit(certify(ledger.createSpend(lock, 0, 100_000, owner)))
+                .height();
         long arrivalHeight = height + SimulatedLedger.ACCEPT_MARGIN_BATCHES * 105 / 100;
         while (ledger.getSealedHeight() < arrivalHeight - 1) {
             ledger.awaitConfirmed(ledger.getSealedHeight() + 1);

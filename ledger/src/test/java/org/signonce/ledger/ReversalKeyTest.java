@@ -101,17 +101,21 @@ class ReversalKeyTest {
         }
         revoke(oldKey);
         // This log growth triggers a snapshot that includes the revocation.
-        ledger.fundLocks(Stream.generate(ledger.keys::createKey).limit(300).toList(), 1, SimulatedLedger.DISTANT_HEIGHT);
+        ledger.fundLocks(
+                Stream.generate(ledger.keys::createKey).limit(300).toList(), 1, SimulatedLedger.DISTANT_HEIGHT);
         ledger.restartAll();
 
         assertThat(Stream.of(settled, uncertified).map(spend -> reverse(spend, oldKey)))
                 .containsOnly(Outcome.UNAUTHORIZED);
-        assertThat(ledger.submit(new Operation.Refund(settled.spend(), 1), oldKey).outcome())
+        assertThat(ledger.submit(new Operation.Refund(settled.spend(), 1), oldKey)
+                        .outcome())
                 .isEqualTo(Outcome.UNAUTHORIZED);
         assertThat(Stream.of(0, 1, 2).map(partition -> getPage(partition, null, 8)))
                 .allMatch(page -> page.accounts().isEmpty() && page.checksum() == 0);
-        assertThat(ledger.getAccount(otherMerchant.getPublicKey()).reversalKey()).isNull();
-        assertThat(ledger.submit(new Operation.RegisterReversalKey(oldKey.getPublicKey()), merchant).outcome())
+        assertThat(ledger.getAccount(otherMerchant.getPublicKey()).reversalKey())
+                .isNull();
+        assertThat(ledger.submit(new Operation.RegisterReversalKey(oldKey.getPublicKey()), merchant)
+                        .outcome())
                 .isEqualTo(Outcome.INVALID_TERMS);
         register(merchant, newKey);
         assertThat(reverse(settled, oldKey)).isEqualTo(Outcome.UNAUTHORIZED);
@@ -136,6 +140,45 @@ class ReversalKeyTest {
 
         assertThat(Stream.of(oldKey, merchant).map(signer -> reverse(ledger.createSpend(lock, 0, 1, merchant), signer)))
                 .containsOnly(Outcome.VOIDED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void accountShowsItsNewestKeyBeforeTheBatchEnds(int partition) {
+        SigningKey account = createKeyInPartition(partition);
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
+        SignedOperation first =
+                ledger.client.signOperation(new Operation.RegisterReversalKey(oldKey.getPublicKey()), account);
+        long height = ledger.submit(first).height();
+        assertThat(ledger.getAccount(account.getPublicKey()).reversalKey()).isEqualTo(oldKey.getPublicKey());
+        ledger.submit(new Operation.RegisterReversalKey(newKey.getPublicKey()), account);
+        ledger.submit(first);
+
+        assertThat(ledger.getAccountDetails(account).status().reversalKey()).isEqualTo(newKey.getPublicKey());
+        assertThat(ledger.getAccountDetails(account).creditedHeight()).isLessThan(height);
+        ledger.awaitConfirmed(height);
+        ledger.submit(first);
+        assertThat(ledger.getAccount(account.getPublicKey()).reversalKey()).isEqualTo(newKey.getPublicKey());
+        assertThat(reverse(ledger.createSpend(lock, 0, 1, account), oldKey)).isEqualTo(Outcome.VOIDED);
+    }
+
+    @Test
+    void registrationSucceedsWhileTheAccountsPartitionIsDown() {
+        SigningKey account = createKeyInPartition(1);
+        ledger.getPrimary(1).losePower();
+        long height = ledger.submit(new Operation.RegisterReversalKey(newKey.getPublicKey()), account)
+                .height();
+        ledger.start(ledger.getPrimary(1));
+        ledger.awaitConfirmed(height);
+
+        assertThat(ledger.getAccount(account.getPublicKey()).reversalKey()).isEqualTo(newKey.getPublicKey());
+    }
+
+    private SigningKey createKeyInPartition(int partition) {
+        return Stream.generate(ledger.keys::createKey)
+                .filter(key -> ledger.client.getRouting().getAccountPartition(key.getPublicKey()) == partition)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void revoke(SigningKey key) {

@@ -24,7 +24,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code signonce merchant}. */
-@Command(name = "merchant", subcommands = RevokeReversalKeyCommand.class, description = "Register a merchant, issue and revoke its API keys, and read its account.")
+@Command(
+        name = "merchant",
+        subcommands = RevokeReversalKeyCommand.class,
+        description = "Register a merchant, issue and revoke its API keys, and read its account.")
 public final class MerchantCommand {
     private static final String MERCHANT_HELP =
             "The merchant's public key. Default: the local cluster's sample merchant.";

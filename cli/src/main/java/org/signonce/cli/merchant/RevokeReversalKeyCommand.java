@@ -7,10 +7,10 @@ import org.signonce.cli.ExitCode;
 import org.signonce.cli.NetworkOptions;
 import org.signonce.cli.Output;
 import org.signonce.client.Ledger;
+import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.cluster.KeyFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
 /** {@code signonce merchant revoke-reversal-key}. */
 @Command(
         name = "revoke-reversal-key",
-        description = "Permanently revoke a stolen reversal key, as the acquirer. Gateways that hold it stop accepting.")
+        description =
+                "Permanently revoke a stolen reversal key, as the acquirer. Gateways that hold it stop accepting.")
 final class RevokeReversalKeyCommand implements Callable<Integer> {
     private record Revocation(PublicKey reversalKey, long height) {}
 

@@ -55,6 +55,7 @@ public final class SubmissionService {
     private final SubmissionVerifier verifier;
     private final CertificateForwarder forwarder;
     private final LateRefunds lateRefunds;
+    private final ReversalKeyAnnouncer keyAnnouncer;
     private final Set<String> acquirers = new HashSet<>();
     private final NetworkId networkId;
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
@@ -75,6 +76,7 @@ public final class SubmissionService {
         forwarder = new CertificateForwarder(
                 environment, partition.getSetup().routing().directory());
         lateRefunds = new LateRefunds(environment, partition);
+        keyAnnouncer = new ReversalKeyAnnouncer(environment, partition);
         partition
                 .getSetup()
                 .routing()
@@ -95,8 +97,12 @@ public final class SubmissionService {
 
     public void register() {
         lateRefunds.register();
+        keyAnnouncer.register();
         serve(LedgerMethods.SUBMIT_CERTIFICATES, this::addToGroup);
-        serve(LedgerMethods.SUBMIT_OPERATIONS, submission -> verifyAlone(submission, verifier::verifyOperations));
+        serve(LedgerMethods.SUBMIT_OPERATIONS, submission -> {
+            boolean isVersion2Scheduled = isVersion2Scheduled();
+            verifyAlone(submission, bytes -> verifier.verifyOperations(bytes, isVersion2Scheduled));
+        });
         serve(LedgerMethods.SUBMIT_EVIDENCE, submission -> verifyAlone(submission, verifier::verifyEvidence));
     }
 
@@ -214,18 +220,24 @@ public final class SubmissionService {
 
     private void execute(
             Submission submission, @Nullable Command command, Consumer<CallResult<List<Decision>>> callback) {
-        // The log stays readable by the first release until rules version 2 is scheduled.
-        boolean isRanked =
-                submission.isFromAcquirer() && partition.getState().getRules().getVersion2Height() != 0;
+        boolean isRanked = submission.isFromAcquirer() && isVersion2Scheduled();
         switch (command) {
             case null -> callback.accept(new CallResult.Success<>(List.of()));
             case Command.RunOperations run ->
-                lateRefunds.completeRefunds(run.operations(), partition.execute(run), callback);
+                lateRefunds.completeRefunds(
+                        run.operations(),
+                        partition.execute(run),
+                        result -> keyAnnouncer.announceKeys(run.operations(), () -> callback.accept(result)));
             case Command.SettleCertificates certificates
             when isRanked ->
                 callback.accept(new CallResult.Success<>(partition.execute(certificates.markFromAcquirer())));
             default -> callback.accept(new CallResult.Success<>(partition.execute(command)));
         }
+    }
+
+    /** Until then, the log stays readable by the first release. */
+    private boolean isVersion2Scheduled() {
+        return partition.getState().getRules().getVersion2Height() != 0;
     }
 
     private void sendReceipt(Submission submission, Hash submissionHash, List<Decision> decisions) {

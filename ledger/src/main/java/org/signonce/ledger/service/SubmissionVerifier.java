@@ -16,6 +16,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.NetworkId;
@@ -95,7 +96,8 @@ final class SubmissionVerifier {
                 certificates);
     }
 
-    Verified verifyOperations(byte[] submission) {
+    /** @param isVersion2Scheduled if false, the log must stay readable by the first release */
+    Verified verifyOperations(byte[] submission, boolean isVersion2Scheduled) {
         List<SignedOperation> operations = SignedOperation.LIST_CODEC.decode(networkId, submission);
         SignatureBatch signatures = new SignatureBatch();
         operations.forEach(signed -> signatures.add(signed.signer(), signed.id(), signed.signature()));
@@ -107,6 +109,9 @@ final class SubmissionVerifier {
                 refusals[index] = Outcome.WRONG_PARTITION;
             } else if (!valid[index]) {
                 refusals[index] = Outcome.INVALID_SIGNATURE;
+            } else if (!isVersion2Scheduled
+                    && requiresVersion2(operations.get(index).operation())) {
+                refusals[index] = Outcome.INVALID_TERMS;
             } else {
                 accepted.add(operations.get(index));
             }
@@ -119,6 +124,24 @@ final class SubmissionVerifier {
         return evidence.verify()
                 ? new Verified(new Command.RecordEvidence(evidence), new Outcome[1])
                 : new Verified(null, new Outcome[] {Outcome.INVALID_EVIDENCE});
+    }
+
+    private static boolean requiresVersion2(Operation operation) {
+        return switch (operation) {
+            case Operation.SetMinQuorumOverlap _, Operation.SetMinBond _, Operation.RevokeReversalKey _ -> true;
+            case Operation.Issue _,
+                    Operation.Transfer _,
+                    Operation.FundLocks _,
+                    Operation.Reclaim _,
+                    Operation.Reverse _,
+                    Operation.Refund _,
+                    Operation.PostBond _,
+                    Operation.ReleaseBond _,
+                    Operation.RegisterReversalKey _,
+                    Operation.RegisterOperator _,
+                    Operation.RegisterCommittee _,
+                    Operation.RetireCommittee _ -> false;
+        };
     }
 
     private static int getVoterMask(Certificate certificate, Committee committee) {

@@ -71,8 +71,9 @@ final class OperationRunner {
                 runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
             case Operation.Refund refund -> runRefund(signed, refund, 0);
             case Operation.RegisterReversalKey(PublicKey key) ->
-                updateReversalKeys(signed, /* isPermitted= */ !reversalKeys.isRevoked(key));
-            case Operation.RevokeReversalKey _ -> updateReversalKeys(signed, /* isPermitted= */ batch.isVersion2());
+                runOnce(signed, /* recordsRefusal= */ false, () -> registerReversalKey(signed, key));
+            case Operation.RevokeReversalKey _ ->
+                runOnce(signed, /* recordsRefusal= */ false, () -> revokeReversalKey(signed));
             case Operation.Issue issue -> runAsIssuer(signed, () -> issue(signed, issue));
             case Operation.ReleaseBond release -> runAsIssuer(signed, () -> releaseBond(signed, release.operator()));
             case Operation.RegisterOperator registration ->
@@ -126,14 +127,24 @@ final class OperationRunner {
                 : batch.decide(Outcome.UNAUTHORIZED);
     }
 
-    private Decision updateReversalKeys(SignedOperation signed, boolean isPermitted) {
-        return runOnce(signed, /* recordsRefusal= */ false, () -> {
-            if (!isPermitted) {
-                return Outcome.INVALID_TERMS;
-            }
-            batch.broadcast(new Credit.Registration(signed.signer(), signed.operation()));
-            return Outcome.APPLIED;
-        });
+    private Outcome registerReversalKey(SignedOperation signed, PublicKey key) {
+        if (reversalKeys.isRevoked(key)) {
+            return Outcome.INVALID_TERMS;
+        }
+        // Under version 1, a key that is replaced in the batch of its registration never has authority.
+        if (batch.isVersion2()) {
+            reversalKeys.appendPendingKey(signed.signer(), key, batch.getHeight());
+        }
+        batch.broadcast(new Credit.Registration(signed.signer(), signed.operation()));
+        return Outcome.APPLIED;
+    }
+
+    private Outcome revokeReversalKey(SignedOperation signed) {
+        if (!batch.isVersion2()) {
+            return Outcome.INVALID_TERMS;
+        }
+        batch.broadcast(new Credit.Registration(signed.signer(), signed.operation()));
+        return Outcome.APPLIED;
     }
 
     private Outcome issue(SignedOperation signed, Operation.Issue issue) {

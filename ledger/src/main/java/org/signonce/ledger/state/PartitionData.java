@@ -39,7 +39,8 @@ record PartitionData(
         RegistryReplica registry = new RegistryReplica(setup.routing().directory(), batch);
         LockTable locks = new LockTable(historyIndex, setup.hashSeed());
         SpendFeed spendFeed = new SpendFeed(batch, registry);
-        SpendRecords spends = new SpendRecords(locks, new SpendHistory(networkId, history), historyIndex, spendFeed, batch);
+        SpendRecords spends =
+                new SpendRecords(locks, new SpendHistory(networkId, history), historyIndex, spendFeed, batch);
         return new PartitionData(
                 historyIndex,
                 batch,

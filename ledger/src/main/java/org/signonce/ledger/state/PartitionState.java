@@ -91,6 +91,13 @@ public final class PartitionState {
         return data.reclaims().hasDueReclaims();
     }
 
+    /** Makes queries show a registration that partition 0 has committed. It affects no decision, so it is not logged. */
+    public void addPendingReversalKey(PendingReversalKey pending) {
+        if (pending.height() > getCreditedHeight()) {
+            data.reversalKeys().addPendingKey(pending);
+        }
+    }
+
     /** Applies {@code command}, which the caller logs at {@code logPosition} if the result says that it has to. */
     public Result apply(Command command, long logPosition) {
         long initialHistoryBytes = history.getSizeBytes();
@@ -250,6 +257,7 @@ public final class PartitionState {
     private void finishBatch() {
         getClosedBatch().finish();
         data.accounts().releaseReserves(getClosedHeight());
+        data.reversalKeys().removePendingKeys(getClosedHeight());
         if (getClosedHeight() == data.rules().getVersion2Height()) {
             data.bonds().attributeEarlierPostings();
         }

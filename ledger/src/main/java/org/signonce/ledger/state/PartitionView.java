@@ -78,7 +78,7 @@ public final class PartitionView {
         return new AccountStatus(
                 data.accounts().getBalance(account),
                 data.accounts().getDebt(account),
-                data.reversalKeys().findKey(account));
+                data.reversalKeys().findNewestKey(account));
     }
 
     public AccountDetails getAccountDetails(PublicKey account) {
@@ -87,6 +87,10 @@ public final class PartitionView {
                 data.accounts().getReservedAmount(account),
                 data.accounts().getNextReleaseHeight(account),
                 creditedHeight.getAsLong());
+    }
+
+    public @Nullable PendingReversalKey findPendingReversalKey(PublicKey account) {
+        return data.reversalKeys().findPendingKey(account);
     }
 
     public ReversalKeyPage getReversalKeyAccounts(ReversalKeyQuery query) {

@@ -36,8 +36,13 @@ final class ReversalKeys {
     private final Map<Grant, Long> graceEndHeights = new LinkedHashMap<>();
     private final Set<PublicKey> revokedKeys = new LinkedHashSet<>();
 
+    /** Only queries read these. They are in no snapshot, and no decision may depend on them. */
+    private final Map<PublicKey, PendingReversalKey> pendingKeysByAccount = new HashMap<>();
+
     ReversalKeyPage getAccounts(ReversalKeyQuery query, long sealedHeight) {
-        AccountSet set = isRevoked(query.reversalKey()) ? new AccountSet() : accountSetsByKey.getOrDefault(query.reversalKey(), new AccountSet());
+        AccountSet set = isRevoked(query.reversalKey())
+                ? new AccountSet()
+                : accountSetsByKey.getOrDefault(query.reversalKey(), new AccountSet());
         List<PublicKey> accounts = new ArrayList<>();
         Iterator<PublicKey> remaining = (query.previousAccount() == null
                         ? set.accounts
@@ -53,6 +58,37 @@ final class ReversalKeys {
     PublicKey findKey(PublicKey account) {
         PublicKey key = keysByAccount.get(account);
         return key == null || isRevoked(key) ? null : key;
+    }
+
+    /** Returns the account's key once all registrations that are known to be committed have taken effect. */
+    @Nullable
+    PublicKey findNewestKey(PublicKey account) {
+        PendingReversalKey pending = findPendingKey(account);
+        if (pending == null) {
+            return findKey(account);
+        }
+        return isRevoked(pending.key()) ? null : pending.key();
+    }
+
+    @Nullable
+    PendingReversalKey findPendingKey(PublicKey account) {
+        return pendingKeysByAccount.get(account);
+    }
+
+    /** Records a registration that this partition has just ordered in batch {@code height}. */
+    void appendPendingKey(PublicKey account, PublicKey key, long height) {
+        PendingReversalKey previous = findPendingKey(account);
+        int index = previous != null && previous.height() == height ? previous.index() + 1 : 0;
+        addPendingKey(new PendingReversalKey(account, key, height, index));
+    }
+
+    void addPendingKey(PendingReversalKey pending) {
+        pendingKeysByAccount.merge(pending.account(), pending, (known, added) -> added.isAfter(known) ? added : known);
+    }
+
+    /** Requires that all registrations of batch {@code height} have arrived. */
+    void removePendingKeys(long height) {
+        pendingKeysByAccount.values().removeIf(pending -> pending.height() <= height);
     }
 
     boolean isRevoked(PublicKey key) {

@@ -94,7 +94,8 @@ final class Settlement {
         }
         List<SpendHistory.SpentRange> conflicts = spends.findConflicts(spend, inputLocks);
         if (!conflicts.isEmpty()) {
-            List<PublicKey> equivocators = publishEvidence(arrival, spends.completeConflicts(arrival, inputLocks, conflicts));
+            List<PublicKey> equivocators =
+                    publishEvidence(arrival, spends.completeConflicts(arrival, inputLocks, conflicts));
             decision = batch.decide(annotation.reversal == null ? Outcome.CLAIMED : Outcome.CLAIM_VOIDED);
             annotation.claim = decision;
             addSpendEntry(arrival, decision, outcomeIds);
@@ -120,8 +121,7 @@ final class Settlement {
     private void addSpendEntry(Arrival arrival, Decision decision, byte[] outcomeIds) {
         certificateCount++;
         outcomeIds[arrival.index()] = (byte) decision.outcome().getId();
-        batch.addEntry(Entries.encodeSpend(
-                decision.outcome(), arrival.getVoterMask(), arrival.getSpend()));
+        batch.addEntry(Entries.encodeSpend(decision.outcome(), arrival.getVoterMask(), arrival.getSpend()));
     }
 
     private static boolean areAllLive(List<LockEntry> locks) {

@@ -28,7 +28,12 @@ final class SpendRecords {
     private final SpendFeed spendFeed;
     private final OpenBatch batch;
 
-    SpendRecords(LockTable locks, SpendHistory spendHistory, HistoryIndex historyIndex, SpendFeed spendFeed, OpenBatch batch) {
+    SpendRecords(
+            LockTable locks,
+            SpendHistory spendHistory,
+            HistoryIndex historyIndex,
+            SpendFeed spendFeed,
+            OpenBatch batch) {
         this.locks = locks;
         this.spendHistory = spendHistory;
         this.historyIndex = historyIndex;
@@ -137,7 +142,8 @@ final class SpendRecords {
     /** Consumes the inputs, all of which are unspent ranges of live locks. */
     void recordSettlement(Arrival arrival, List<LockEntry> inputLocks, Decision decision) {
         for (int index = 0; index < inputLocks.size(); index++) {
-            consumeRange(arrival, inputLocks.get(index), arrival.getSpend().inputs().get(index), decision);
+            consumeRange(
+                    arrival, inputLocks.get(index), arrival.getSpend().inputs().get(index), decision);
         }
     }
 
@@ -177,7 +183,13 @@ final class SpendRecords {
         // The history file of the first release has no masks, and a replay of its log must lead to the same decisions.
         int voterMask = batch.isVersion2() ? arrival.getVoterMask() : 0;
         SpendHistory.SpentRange record = new SpendHistory.SpentRange(
-                spend.id(), range.offset(), range.amount(), decision, arrival.logPosition(), arrival.index(), voterMask);
+                spend.id(),
+                range.offset(),
+                range.amount(),
+                decision,
+                arrival.logPosition(),
+                arrival.index(),
+                voterMask);
         boolean isRightmost = range.offset() >= lock.spentCoins().ranges().getHighestEnd();
         locks.spend(lock, range, spendHistory.add(lock.historyCursor(), record, isRightmost));
         spendFeed.add(spend, range, lock.terms());

@@ -45,7 +45,13 @@ class SpendHistoryTest {
         // Range i is [10 * i + 3, 10 * i + 10).
         for (int index : arrangeIndexes(order)) {
             SpendHistory.SpentRange range = new SpendHistory.SpentRange(
-                    Hash.createRandom(random), 10L * index + 3, 7, new Decision(Outcome.SETTLED, 1), 1, index, Integer.MAX_VALUE);
+                    Hash.createRandom(random),
+                    10L * index + 3,
+                    7,
+                    new Decision(Outcome.SETTLED, 1),
+                    1,
+                    index,
+                    Integer.MAX_VALUE);
             cursor = spends.add(cursor, range, index > highestIndex);
             highestIndex = Math.max(highestIndex, index);
         }
