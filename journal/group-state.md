@@ -28,7 +28,8 @@ disk looks intact, and has the same gap while the other holder is down.
 
 The ledger's list makes a merchant known before its first payment. Only a direct lookup reverts what is known, because the list
 can be a batch older than a lookup. An unknown merchant's payment waits for a lookup instead of being refused, so the first
-payment after the registration's batch succeeds.
+payment after the registration's receipt succeeds. At first the ledger showed a key only after its batch, which broke released
+programs that register and pay at once; it now shows the key with the receipt.
 
 Knowledge of a registration does not expire. Expiry after one accept margin would be safe without any assumption, but the time
 bound grows during a ledger outage while ledger time stands still, so it would stop all payments in a long outage. The promises

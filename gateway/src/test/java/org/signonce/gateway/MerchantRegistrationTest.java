@@ -31,16 +31,17 @@ class MerchantRegistrationTest {
     private final PublicKey acquirerKey = fixture.secrets.reversalKey().getPublicKey();
 
     @Test
-    void firstPaymentIsRefusedBeforeTheRegistrationAndAcceptedRightAfterItsBatch() {
+    void firstPaymentIsRefusedBeforeTheRegistrationAndAcceptedFromItsReceiptOn() {
         assertThat(submitAt(0, signPayment()).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
         assertThat(fixture.countRequestedVotes()).isZero();
 
         registerKey(acquirerKey);
-        for (int count = 0; count < 1_000 && fixture.getAccount(merchant).reversalKey() == null; count++) {
-            fixture.simulation.runFor(Duration.ofMillis(1));
-        }
 
-        assertThat(submitAt(0, signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        // The ledger's list lacks the merchant until the batch ends, which must not undo the registration.
+        for (int count = 0; count < 60; count++) {
+            assertThat(submitAt(count % 3, signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+            fixture.simulation.runFor(Duration.ofMillis(40));
+        }
     }
 
     @ParameterizedTest
