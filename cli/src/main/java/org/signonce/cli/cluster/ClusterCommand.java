@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cli.ExitCode;
 import org.signonce.cli.Output;
 import org.signonce.cli.TextTable;
-import org.signonce.cli.merchant.SampleMerchant;
 import org.signonce.cluster.CommitteeQuorum;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.HostList;
@@ -67,10 +66,6 @@ public final class ClusterCommand {
                 cluster.takeOwnership();
             }
             cluster.startAll(output::printProgress);
-            // The directory of a joined operator has no acquirer.
-            if (!deployment.listNodes(Role.GATEWAY).isEmpty()) {
-                SampleMerchant.prepare(deployment);
-            }
             String consoleUrl = new ConsoleProcess(deployment).startIfStopped();
             int exitCode = printNodes(cluster, output);
             printCommittees(deployment.readNetworkDirectory(), output);

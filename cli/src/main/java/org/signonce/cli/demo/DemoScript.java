@@ -54,8 +54,6 @@ final class DemoScript {
     }
 
     Result run() {
-        // The registration takes effect while the wallets are funded.
-        SampleMerchant.prepare(deployment);
         SampleMerchant merchant = SampleMerchant.open(deployment);
         try (Ledger ledger = Ledger.connect(network);
                 Wallet alice = Wallet.create(network, workDirectory.resolve("alice"));

@@ -22,12 +22,18 @@ public final class MerchantRegistration {
 
     private MerchantRegistration() {}
 
-    /** Submits the registration, and waits for the end of its batch, until which gateways refuse the merchant's payments. */
+    /**
+     * Generates {@code keyFile} if it is missing, and returns the merchant's public key once gateways can see the registration.
+     * That is at once, unless the ledger has rules version 1 or restarts: then it takes until the end of the batch.
+     */
     public static PublicKey register(NetworkDirectory network, Path keyFile, PublicKey reversalKey) {
-        PublicKey merchant = submitRegistration(network, keyFile, reversalKey);
+        SigningKey key =
+                Files.exists(keyFile) ? KeyFiles.readSigningKey(keyFile) : KeyFiles.generateSigningKey(keyFile);
+        PublicKey merchant = key.getPublicKey();
         Duration timeout = TIMEOUT_MARGIN.plusMillis(2 * network.parameters().batchIntervalMillis());
         long startNanos = System.nanoTime();
         try (Ledger ledger = Ledger.connect(network)) {
+            ledger.apply(new Operation.RegisterReversalKey(reversalKey), key);
             while (!reversalKey.equals(ledger.getAccount(merchant).reversalKey())) {
                 if (System.nanoTime() - startNanos > timeout.toNanos()) {
                     throw new CallFailedException(
@@ -39,15 +45,5 @@ public final class MerchantRegistration {
             }
         }
         return merchant;
-    }
-
-    /** Generates {@code keyFile} if it is missing, and returns the merchant's public key. */
-    static PublicKey submitRegistration(NetworkDirectory network, Path keyFile, PublicKey reversalKey) {
-        SigningKey key =
-                Files.exists(keyFile) ? KeyFiles.readSigningKey(keyFile) : KeyFiles.generateSigningKey(keyFile);
-        try (Ledger ledger = Ledger.connect(network)) {
-            ledger.apply(new Operation.RegisterReversalKey(reversalKey), key);
-        }
-        return key.getPublicKey();
     }
 }
