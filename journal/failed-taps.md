@@ -118,6 +118,5 @@ deadline. These counts include the wallet that loses its disk.
 
 ## What remains
 
-A wallet whose terminal cannot reverse for two batches still spends the range to itself. If the tap had some votes, the two spends
-can split a 4-of-5 committee for good; with n = 2k - 1 honest operators one of them always wins. A fix needs a ledger rule that
-combines the votes for several spends that all return the coins to their owner.
+A wallet whose terminal cannot reverse for two batches still spends the range to itself. It now probes the operators first, which
+leaves a race between that spend and a late reversal. [wallet-recovery.md](wallet-recovery.md) measures it.

@@ -23,6 +23,8 @@ This is a deliberate conflicting spend by an honest wallet. If the first one is 
 ledger, honest guarantors refuse the second. With 2k - n equivocators it can get a certificate, and the merchant is then paid
 from the bond. The delay is measured in ledger time, so a stalled ledger does not trigger it.
 
+The exact inputs have since given way to a probe of the operators: see [wallet-recovery.md](wallet-recovery.md).
+
 ## Restore is not a mode
 
 The first design had a flag for restored wallets. Now every lock that the wallet did not create itself is `pending` until
