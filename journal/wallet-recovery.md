@@ -18,7 +18,7 @@ operators' records, cuts the range at their bounds, and recovers each piece that
 | The recovery spend is a function of key and range | A random payment ID | Retries, second devices, restores and both SDKs sign the same spend, and recognize it in the records |
 | A gap's age is one watermark per lock | A synthetic payment per gap | Gaps change shape at every refresh |
 | Waiting coins are a list beside the amounts | A further amount | Released callers sum the five amounts |
-| Account first, then locks, then spends, applied in one turn | Drop a spend when it is confirmed | At depth 4 a recovered range was in `pending` and `account` at once, and a returned tap in neither |
+| Account first, then locks, then spends, applied in one turn | Drop a spend when it is confirmed | By the old code, above depth 1 a recovered range was in `pending` and `account` at once, and a returned tap in neither |
 
 Released guarantors report only an offset, which proves a range clear only above it. Where n = 2k - 1 the wallet still spends
 a range that it signed once itself, as it did before. Everything else waits for the upgrade, including a recovery spend that
@@ -48,7 +48,7 @@ The probe is a check followed by an action. In virtual time at 5-of-7, a late re
 | Three answer the probe, and then get no vote request for 5 s | 49 of 101, likewise |
 
 So it takes a reversal that is over two batches late, and operators that fail between the probe and the vote. The reversal
-must then come before the wallet's spend has its votes. A healthy split is possible too, but the window was below the 2 ms step.
+must then come before the wallet's spend has its votes. A split among healthy operators is possible too, but none occurred at steps of 2 ms.
 
 The network simulation found one in 300 seeds with overload and a lost site. The recovery spend was refused as overloaded and
 resent for 3 s; the tap was voided meanwhile, and the two got three and two honest votes. A recovery spend now gets one attempt

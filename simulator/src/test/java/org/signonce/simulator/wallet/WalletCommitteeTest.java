@@ -76,6 +76,18 @@ class WalletCommitteeTest {
     }
 
     @Test
+    void neitherFundsNorSendsIntoACommitteeBelowTheFloor() {
+        Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);
+        shop.ledger.submitOperation(new Operation.SetMinQuorumOverlap(4), shop.testbed.issuerKey);
+        shop.runBatches(2);
+
+        assertThatThrownBy(() -> shop.await(device.wallet.send(shop.credential.merchant(), 400)))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.NO_COMMITTEE);
+        assertThatThrownBy(() -> device.fundLocks(500)).extracting("code").isEqualTo(WalletException.Code.NO_COMMITTEE);
+    }
+
+    @Test
     void avoidsACommitteeWithOneConvictionAndLeavesItAtTwo() {
         Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);
 

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WaitingRange;
@@ -108,6 +109,25 @@ class WalletRecoveryTest {
         assertThat(restored.synchronizeRepeatedly(15, 9_700))
                 .extracting("spendable", "account")
                 .containsExactly(4_500L, 5_200L);
+    }
+
+    /** The liars report random offsets and records. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void restoresAndRecoversDespiteTwoLiarsOfSeven(long seed) {
+        Shop shop = new Shop(
+                seed,
+                Scenario.createScripted(1, Scenario.Behaviour.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS)
+                        .withQuorum(5, 7)
+                        .withColluders(2));
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        lost.signUnusedPayment(500);
+        lost.payAccepted(100);
+        lost.machine.losePower();
+
+        assertThat(shop.restoreWallet(lost.key, Shop.MANUAL).synchronizeRepeatedly(15, 900))
+                .extracting("spendable", "account")
+                .containsExactly(400L, 500L);
     }
 
     /** The recovery spend is derived from its range, so the restored wallet repeats the one that four operators hold. */
