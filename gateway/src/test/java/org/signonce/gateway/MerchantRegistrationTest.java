@@ -83,6 +83,15 @@ class MerchantRegistrationTest {
         assertThat(submitAt(1, signPayment()).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
     }
 
+    @Test
+    void revokedKeyStopsAllPayments() {
+        fixture.submitOperation(new Operation.RevokeReversalKey(), fixture.secrets.reversalKey());
+        fixture.runBatches(2);
+
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal())
+                .isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+    }
+
     /** Every tap fails, from before the replacement until the gateways refuse, and is reversed long afterwards. */
     @Test
     void failedTapsCostNothingWhileTheMerchantReplacesItsKey() {
