@@ -18,11 +18,11 @@ final class AcceptanceMonitor {
 
     private final Testbed testbed;
     private final VoteMonitor votes;
-    private final LedgerMonitor ledger;
+    private final ReceiptMonitor ledger;
     /** By operator, the time by which every gateway had stored its conviction. */
     private final Map<PublicKey, Long> storedConvictionsNanos = new HashMap<>();
 
-    AcceptanceMonitor(Testbed testbed, VoteMonitor votes, LedgerMonitor ledger) {
+    AcceptanceMonitor(Testbed testbed, VoteMonitor votes, ReceiptMonitor ledger) {
         this.testbed = testbed;
         this.votes = votes;
         this.ledger = ledger;
@@ -68,7 +68,7 @@ final class AcceptanceMonitor {
                 || !testbed.faultHistory.isHealthySince(requestNanos)) {
             return;
         }
-        for (LedgerMonitor.DecidedSpend settled : ledger.listPaidConflicts(spend)) {
+        for (ReceiptMonitor.DecidedSpend settled : ledger.listPaidConflicts(spend)) {
             testbed.require(
                     requestNanos < settled.timeNanos() + PROPAGATION_DEADLINE.toNanos(),
                     () -> Rule.SETTLED_COINS.describeViolation(

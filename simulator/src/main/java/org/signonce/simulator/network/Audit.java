@@ -19,7 +19,7 @@ import org.signonce.protocol.crypto.PublicKey;
  * Compares the ledger with the terminals' decisions once the faults have ended. Every merchant must hold exactly what its
  * accepted sales were paid less refunds, and every owner must have paid exactly for those, to the coin.
  */
-record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, LedgerMonitor ledger) {
+record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, ReceiptMonitor ledger) {
     /** Covers a lock that is stranded just after its creation, or a withheld certificate and its claim window. */
     static final Duration SETTLEMENT_TIMEOUT = Duration.ofMinutes(4);
 

@@ -1,7 +1,10 @@
 package org.signonce.simulator.network;
 
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import org.signonce.protocol.RefusalCode;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.signonce.client.Invoice;
@@ -28,6 +31,8 @@ final class DirectTerminal implements PointOfSale {
     private static final Duration REVERSAL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final long MAX_RESUBMISSION_DELAY_MILLIS = 8_000;
+    private static final Set<RefusalCode> DOUBLE_SPEND_CODES =
+            EnumSet.of(RefusalCode.CONFLICT, RefusalCode.WRONG_PAYMENT_ID, RefusalCode.REVERSED);
 
     private final Testbed testbed;
     private final Merchant merchant;
@@ -104,6 +109,26 @@ final class DirectTerminal implements PointOfSale {
             testbed.require(
                     !outcome.isReversed(),
                     () -> Rule.NAMED_REVERSAL.describeViolation("another tap reversed %s", sale));
+        });
+    }
+
+    /** Repeats an accepted payment at any gateway. Its own settlement must not make it look like a double spend. */
+    void repeatAcceptedPayment(VoteMonitor votes) {
+        List<Sale> accepted = merchant.listAcceptedSales();
+        // A guarantor whose clock steps may forget the spend's ID early, and an erratic one refuses with any code.
+        if (accepted.isEmpty()
+                || testbed.scenario.faults().contains(FaultKind.CLOCK_STEP)
+                || testbed.scenario.operators().behavior() == Scenario.Behaviour.ERRATIC) {
+            return;
+        }
+        Sale sale = testbed.drawElement(accepted);
+        var request = PaymentRequest.ofTerminal(
+                merchant.issueTerminalCredential(sale.spend.paymentId().terminalId()), sale.payment, sale.spend.amount(), PAYMENT_TIMEOUT_MILLIS);
+        gateways.submitPayments(drawGateway(), List.of(request), (_, outcome) -> {
+            testbed.counters.increment("repetition", outcome.status());
+            testbed.require(
+                    !DOUBLE_SPEND_CODES.contains(outcome.refusal()) || votes.listRequestedSpends().stream().anyMatch(sale.spend::conflictsWith),
+                    () -> "P4: the repetition of %s got %s".formatted(sale, outcome));
         });
     }
 

@@ -26,7 +26,8 @@ public final class NetworkSimulation {
     private final Testbed testbed;
     private final Servers servers;
     private final BlockingLedger blockingLedger;
-    private final LedgerMonitor ledgerMonitor;
+    private final VoteMonitor votes;
+    private final ReceiptMonitor receipts;
     private final AcceptanceMonitor acceptances;
     private final ReturnMonitor returns;
     private final List<Merchant> merchants = new ArrayList<>();
@@ -41,15 +42,15 @@ public final class NetworkSimulation {
         this.testbed = testbed;
         servers = new Servers(testbed);
         blockingLedger = new BlockingLedger(testbed);
-        VoteMonitor votes = new VoteMonitor(testbed);
-        ledgerMonitor = new LedgerMonitor(testbed, votes);
-        acceptances = new AcceptanceMonitor(testbed, votes, ledgerMonitor);
+        votes = new VoteMonitor(testbed);
+        receipts = new ReceiptMonitor(testbed, votes);
+        acceptances = new AcceptanceMonitor(testbed, votes, receipts);
         shoppers = List.of(
                 new Shopper(testbed, 0, Shopper.Usage.RESTORED),
                 new Shopper(
                         testbed, 1, testbed.random.nextInt(3) == 0 ? Shopper.Usage.TWO_DEVICES : Shopper.Usage.INTACT),
                 new Shopper(testbed, 2, Shopper.Usage.INTACT));
-        returns = new ReturnMonitor(testbed, votes, ledgerMonitor, shoppers);
+        returns = new ReturnMonitor(testbed, votes, receipts, shoppers);
         for (int index = 0; index < 2; index++) {
             Merchant merchant = new Merchant(testbed, index);
             merchants.add(merchant);
@@ -59,7 +60,7 @@ public final class NetworkSimulation {
         cheaterWallet = new CheaterWallet(testbed);
         cheater = new Cheater(
                 testbed, cheaterWallet, List.of(checkouts.getFirst(), checkouts.getLast(), directTerminals.getFirst()));
-        audit = new Audit(testbed, blockingLedger, votes, ledgerMonitor);
+        audit = new Audit(testbed, blockingLedger, votes, receipts);
     }
 
     /** Runs one seed and returns its counters, or throws an error that names the violation and the seed. */
@@ -90,7 +91,7 @@ public final class NetworkSimulation {
     private void runPhases() {
         servers.start();
         fundAccounts();
-        long firstFundedHeight = ledgerMonitor.getSealedHeight();
+        long firstFundedHeight = receipts.getSealedHeight();
         runTraffic();
         checkRecovery();
         respendSettledCoins();
@@ -139,6 +140,7 @@ public final class NetworkSimulation {
         new RequestFuzzer(testbed).start();
         cheater.start();
         testbed.repeatDuringTraffic(150, startTap);
+        testbed.repeatDuringTraffic(1_500, () -> testbed.drawElement(directTerminals).repeatAcceptedPayment(votes));
         testbed.repeatDuringTraffic(
                 1_000, () -> testbed.drawElement(shoppers).payAt(testbed.drawElement(directTerminals)));
         testbed.repeatDuringTraffic(

@@ -13,13 +13,13 @@ final class ReturnMonitor {
 
     private final Testbed testbed;
     private final VoteMonitor votes;
-    private final LedgerMonitor ledger;
+    private final ReceiptMonitor ledger;
     private final List<Shopper> shoppers;
     private final List<Payment> waitingPayments = new ArrayList<>();
     private boolean isRecovered;
     private int openDeadlineCount;
 
-    ReturnMonitor(Testbed testbed, VoteMonitor votes, LedgerMonitor ledger, List<Shopper> shoppers) {
+    ReturnMonitor(Testbed testbed, VoteMonitor votes, ReceiptMonitor ledger, List<Shopper> shoppers) {
         this.shoppers = shoppers;
         this.testbed = testbed;
         this.votes = votes;

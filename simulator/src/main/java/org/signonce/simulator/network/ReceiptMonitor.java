@@ -23,7 +23,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.Message;
 
 /** Checks every receipt and header that leaves the ledger: decisions are final, and no range is paid twice. */
-final class LedgerMonitor {
+final class ReceiptMonitor {
     private static final Set<Outcome> SPENDING_OUTCOMES =
             Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
 
@@ -39,7 +39,7 @@ final class LedgerMonitor {
     private final Set<Hash> reversedSpendIds = new HashSet<>();
     private long sealedHeight;
 
-    LedgerMonitor(Testbed testbed, VoteMonitor votes) {
+    ReceiptMonitor(Testbed testbed, VoteMonitor votes) {
         this.testbed = testbed;
         this.votes = votes;
         testbed.simulation.getNetwork().addObserver(this::observeMessage);
