@@ -1,6 +1,9 @@
 package org.signonce.simulator.network;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.protocol.rpc.ErrorCode;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +29,7 @@ import org.signonce.runtime.simulated.Message;
 final class ReceiptMonitor {
     private static final Set<Outcome> SPENDING_OUTCOMES =
             Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
+    private static final Duration OVERLOAD_MEMORY = Duration.ofMillis(100);
 
     /** The decision on a certificate, and the time of its first receipt. */
     record DecidedSpend(Spend spend, Decision decision, long timeNanos) {}
@@ -38,6 +42,7 @@ final class ReceiptMonitor {
     private final Map<Long, BatchHeader> headers = new HashMap<>();
     private final Set<Hash> reversedSpendIds = new HashSet<>();
     private long sealedHeight;
+    private long overloadEndNanos;
 
     ReceiptMonitor(Testbed testbed, VoteMonitor votes) {
         this.testbed = testbed;
@@ -70,7 +75,18 @@ final class ReceiptMonitor {
         return sealedHeight;
     }
 
+    /** Returns whether the ledger has just refused a gateway's certificates for overload. */
+    boolean isOverloaded() {
+        return testbed.simulation.getNowNanos() < overloadEndNanos;
+    }
+
     private void observeMessage(Message message) {
+        if (message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES)
+                && message.destination().organization().equals(Testbed.ACQUIRER)
+                && message.reply() instanceof CallResult.Failure<?> failure
+                && failure.code() == ErrorCode.OVERLOADED) {
+            overloadEndNanos = testbed.simulation.getNowNanos() + OVERLOAD_MEMORY.toNanos();
+        }
         message.findResponse(LedgerMethods.SUBMIT_CERTIFICATES)
                 .ifPresent(receipt ->
                         checkCertificates(message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES), receipt));
