@@ -64,7 +64,7 @@ final class AcceptanceMonitor {
 
     private void checkUnsettled(Spend spend, String action) {
         long requestNanos = votes.getFirstRequestNanos(spend);
-        if (testbed.scenario.operators().getQuorumOverlap() >= Scenario.SAFE_QUORUM_OVERLAP
+        if (testbed.scenario.operators().getQuorumOverlap() >= NetworkScenario.SAFE_QUORUM_OVERLAP
                 || !testbed.faultHistory.isHealthySince(requestNanos)) {
             return;
         }

@@ -115,9 +115,9 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
 
     /** Returns how many coins may still wait for their fallback time at the end of the run. */
     private long getStrandingAllowance(Shopper shopper) {
-        Scenario scenario = testbed.scenario;
+        NetworkScenario scenario = testbed.scenario;
         if (shopper.mustRecoverEveryCoin()
-                || scenario.settings().lockLifetimeMillis() < Scenario.LONG_LOCK_LIFETIME_MILLIS) {
+                || scenario.settings().lockLifetimeMillis() < NetworkScenario.LONG_LOCK_LIFETIME_MILLIS) {
             return 0;
         }
         if (!scenario.operators().hasHonestQuorum(0)) {

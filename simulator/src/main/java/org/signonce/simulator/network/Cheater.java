@@ -43,7 +43,7 @@ final class Cheater {
         int choice = testbed.random.nextInt(4);
         if (choice > 0) {
             testbed.simulation.schedule(
-                    testbed.drawDelay(choice == 1 ? 1_000 : Scenario.TRAFFIC_MILLIS), this::beginCheating);
+                    testbed.drawDelay(choice == 1 ? 1_000 : NetworkScenario.TRAFFIC_MILLIS), this::beginCheating);
         }
     }
 
@@ -89,7 +89,7 @@ final class Cheater {
                 terminals.forEach(terminal -> payAt(terminal, slot));
             }
             case 4 -> payAfterOwnCertificate(slot, 20);
-            case 5 -> payAfterOwnCertificate(slot, 2 * Scenario.ACCEPT_MARGIN_MILLIS);
+            case 5 -> payAfterOwnCertificate(slot, 2 * NetworkScenario.ACCEPT_MARGIN_MILLIS);
             case 6 -> replayPayment();
             case 7 -> overlapPartly(slot);
             case 8 -> diluteClaims();

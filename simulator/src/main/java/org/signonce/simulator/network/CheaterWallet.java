@@ -72,9 +72,9 @@ final class CheaterWallet {
     void fundLocks(BlockingLedger blockingLedger) {
         long nowMillis = testbed.simulation.getWallMillis();
         List<LockOrder> orders = Stream.concat(
-                        Stream.generate(() -> Scenario.ACCEPT_MARGIN_MILLIS
+                        Stream.generate(() -> NetworkScenario.ACCEPT_MARGIN_MILLIS
                                         + 8_000
-                                        + testbed.random.nextLong(Scenario.TRAFFIC_MILLIS))
+                                        + testbed.random.nextLong(NetworkScenario.TRAFFIC_MILLIS))
                                 .limit(EXPIRING_LOCK_COUNT),
                         Stream.of(2 * testbed.scenario.settings().lockLifetimeMillis() - 5_000))
                 .map(lifetimeMillis ->

@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import org.signonce.protocol.RefusalCode;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.signonce.client.Invoice;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.NamedReversal;
@@ -118,16 +118,20 @@ final class DirectTerminal implements PointOfSale {
         // A guarantor whose clock steps may forget the spend's ID early, and an erratic one refuses with any code.
         if (accepted.isEmpty()
                 || testbed.scenario.faults().contains(FaultKind.CLOCK_STEP)
-                || testbed.scenario.operators().behavior() == Scenario.Behaviour.ERRATIC) {
+                || testbed.scenario.operators().behavior() == NetworkScenario.Behavior.ERRATIC) {
             return;
         }
         Sale sale = testbed.drawElement(accepted);
         var request = PaymentRequest.ofTerminal(
-                merchant.issueTerminalCredential(sale.spend.paymentId().terminalId()), sale.payment, sale.spend.amount(), PAYMENT_TIMEOUT_MILLIS);
+                merchant.issueTerminalCredential(sale.spend.paymentId().terminalId()),
+                sale.payment,
+                sale.spend.amount(),
+                PAYMENT_TIMEOUT_MILLIS);
         gateways.submitPayments(drawGateway(), List.of(request), (_, outcome) -> {
             testbed.counters.increment("repetition", outcome.status());
             testbed.require(
-                    !DOUBLE_SPEND_CODES.contains(outcome.refusal()) || votes.listRequestedSpends().stream().anyMatch(sale.spend::conflictsWith),
+                    !DOUBLE_SPEND_CODES.contains(outcome.refusal())
+                            || votes.listRequestedSpends().stream().anyMatch(sale.spend::conflictsWith),
                     () -> "P4: the repetition of %s got %s".formatted(sale, outcome));
         });
     }

@@ -33,7 +33,7 @@ final class DishonestOperator {
         this.key = testbed.operatorKeys.get(testbed.directory.operators().indexOf(operator));
         this.testbed = testbed;
         this.environment = testbed.simulation.addMachine(endpoint).boot();
-        this.isErratic = testbed.scenario.operators().behavior() == Scenario.Behaviour.ERRATIC;
+        this.isErratic = testbed.scenario.operators().behavior() == NetworkScenario.Behavior.ERRATIC;
         RoutingTable table = new RoutingTable(1, List.of(endpoint.toAddress()), List.of(new RoutingTable.Route(0, 0)));
         serveMethod(GuarantorMethods.GET_ROUTING_TABLE, _ -> table);
         serveMethod(GuarantorMethods.VOTE, this::signVotes);

@@ -47,13 +47,13 @@ final class FaultInjector {
                 Host watchtower = testbed.drawElement(listGroup("watchtower"));
                 watchtower.machine.kill();
                 watchtower.beginOutage();
-                testbed.simulation.schedule(Duration.ofMillis(Scenario.TRAFFIC_MILLIS), watchtower::endOutage);
+                testbed.simulation.schedule(Duration.ofMillis(NetworkScenario.TRAFFIC_MILLIS), watchtower::endOutage);
             }
             return;
         }
         for (Host host : testbed.hosts) {
             testbed.simulation.schedule(
-                    testbed.drawDelay(Scenario.TRAFFIC_MILLIS / 2),
+                    testbed.drawDelay(NetworkScenario.TRAFFIC_MILLIS / 2),
                     () -> backups.put(
                             host.machine.getEndpoint(), host.machine.getDisk().copyDurable()));
         }
@@ -156,7 +156,8 @@ final class FaultInjector {
     }
 
     private Duration drawClockOffset() {
-        long limitMillis = testbed.random.nextBoolean() ? MAX_CLOCK_OFFSET_MILLIS : Scenario.ACCEPT_MARGIN_MILLIS;
+        long limitMillis =
+                testbed.random.nextBoolean() ? MAX_CLOCK_OFFSET_MILLIS : NetworkScenario.ACCEPT_MARGIN_MILLIS;
         return Duration.ofMillis(testbed.random.nextLong(-limitMillis, limitMillis + 1));
     }
 
@@ -223,7 +224,7 @@ final class FaultInjector {
         if (!host.machine.getEndpoint().organization().equals("ledger")) {
             return false;
         }
-        Duration duration = drawDuration().plusMillis(Scenario.ACCEPT_MARGIN_MILLIS);
+        Duration duration = drawDuration().plusMillis(NetworkScenario.ACCEPT_MARGIN_MILLIS);
         listGroup(host.group).forEach(member -> stopHost(member, SimulatedMachine::kill, duration));
         return true;
     }

@@ -70,11 +70,11 @@ public final class NetworkSimulation {
 
     /** Like {@link #runSeed}, but first lets {@code modification} add observers or defects. */
     public static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
-        return runScenario(seed, Scenario::draw, modification);
+        return runScenario(seed, NetworkScenario::draw, modification);
     }
 
     static Map<String, Long> runScenario(
-            long seed, Function<RandomGenerator, Scenario> scenarioSource, Consumer<Testbed> modification) {
+            long seed, Function<RandomGenerator, NetworkScenario> scenarioSource, Consumer<Testbed> modification) {
         NetworkSimulation run = new NetworkSimulation(new Testbed(seed, scenarioSource));
         modification.accept(run.testbed);
         try {
@@ -140,7 +140,8 @@ public final class NetworkSimulation {
         new RequestFuzzer(testbed).start();
         cheater.start();
         testbed.repeatDuringTraffic(150, startTap);
-        testbed.repeatDuringTraffic(1_500, () -> testbed.drawElement(directTerminals).repeatAcceptedPayment(votes));
+        testbed.repeatDuringTraffic(
+                1_500, () -> testbed.drawElement(directTerminals).repeatAcceptedPayment(votes));
         testbed.repeatDuringTraffic(
                 1_000, () -> testbed.drawElement(shoppers).payAt(testbed.drawElement(directTerminals)));
         testbed.repeatDuringTraffic(
@@ -159,13 +160,15 @@ public final class NetworkSimulation {
                                             : SigningKey.generate(testbed.random)
                                                     .getPublicKey()));
         }
-        testbed.simulation.runFor(Duration.ofMillis(Scenario.TRAFFIC_MILLIS));
+        testbed.simulation.runFor(Duration.ofMillis(NetworkScenario.TRAFFIC_MILLIS));
         testbed.simulation.runUntil(() -> !testbed.faultHistory.hasActiveFault(), Audit.SETTLEMENT_TIMEOUT);
     }
 
     private void checkRecovery() {
         testbed.awaitMatch(RECOVERY_TIMEOUT, servers::describeUnreadyNodes);
-        testbed.awaitMatch(RECOVERY_TIMEOUT, () -> receipts.isOverloaded() ? "liveness: the ledger's backlog does not drain" : null);
+        testbed.awaitMatch(
+                RECOVERY_TIMEOUT,
+                () -> receipts.isOverloaded() ? "liveness: the ledger's backlog does not drain" : null);
         returns.recordRecovery();
         awaitIdleTerminals();
         returns.awaitDeadlines();

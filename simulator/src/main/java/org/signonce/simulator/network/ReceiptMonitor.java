@@ -2,8 +2,6 @@ package org.signonce.simulator.network;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import org.signonce.runtime.rpc.CallResult;
-import org.signonce.protocol.rpc.ErrorCode;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +21,8 @@ import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.simulated.Message;
 
 /** Checks every receipt and header that leaves the ledger: decisions are final, and no range is paid twice. */
@@ -104,7 +104,8 @@ final class ReceiptMonitor {
                 earlier == null || earlier.equals(header),
                 () -> "the ledger signed %s and %s".formatted(earlier, header));
         sealedHeight = Math.max(sealedHeight, header.height());
-        double elapsedIntervals = (double) testbed.simulation.getNowNanos() / 1e6 / Scenario.BATCH_INTERVAL_MILLIS;
+        double elapsedIntervals =
+                (double) testbed.simulation.getNowNanos() / 1e6 / NetworkScenario.BATCH_INTERVAL_MILLIS;
         testbed.require(
                 (double) header.height() <= elapsedIntervals * 1.05 + 1,
                 () -> "ledger time jumped to height " + header.height());

@@ -26,7 +26,7 @@ final class RequestFuzzer {
 
     void start() {
         testbed.simulation.schedule(
-                Duration.ofMillis(Scenario.TRAFFIC_MILLIS),
+                Duration.ofMillis(NetworkScenario.TRAFFIC_MILLIS),
                 testbed.simulation.getNetwork().addObserver(this::copyRequest)::cancel);
     }
 

@@ -90,7 +90,7 @@ record ReserveCheck(Testbed testbed, BlockingLedger ledger, Merchant merchant) {
     }
 
     private long getWindowBatchCount() {
-        return testbed.scenario.settings().reversalWindowMillis() / Scenario.BATCH_INTERVAL_MILLIS;
+        return testbed.scenario.settings().reversalWindowMillis() / NetworkScenario.BATCH_INTERVAL_MILLIS;
     }
 
     private void withdrawBalance() {

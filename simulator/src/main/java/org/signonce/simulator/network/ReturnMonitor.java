@@ -9,7 +9,7 @@ import org.signonce.protocol.Spend;
 
 /** Checks that the ledger has the reversal and the certificate of an honest shopper's failed tap in time. */
 final class ReturnMonitor {
-    private static final Duration TWO_BATCHES = Duration.ofMillis(2 * Scenario.BATCH_INTERVAL_MILLIS);
+    private static final Duration TWO_BATCHES = Duration.ofMillis(2 * NetworkScenario.BATCH_INTERVAL_MILLIS);
 
     private final Testbed testbed;
     private final VoteMonitor votes;
@@ -32,7 +32,7 @@ final class ReturnMonitor {
             return;
         }
         if (testbed.scenario.faults().isEmpty()
-                && testbed.scenario.operators().behavior() != Scenario.Behaviour.ERRATIC) {
+                && testbed.scenario.operators().behavior() != NetworkScenario.Behavior.ERRATIC) {
             scheduleCheck(payment, TWO_BATCHES);
         } else if (isRecovered) {
             scheduleCheck(payment, FaultHistory.RECOVERY_TIME);

@@ -71,7 +71,7 @@ public final class Servers {
         testbed.require(describeUnreadyNodes() == null, () -> String.valueOf(describeUnreadyNodes()));
     }
 
-    private static GatewayConfig createGatewayConfig(Scenario scenario) {
+    private static GatewayConfig createGatewayConfig(NetworkScenario scenario) {
         ObjectNode overrides = Json.getMapper()
                 .createObjectNode()
                 .put("ask_all_guarantors", scenario.settings().askAllGuarantors());
@@ -82,7 +82,7 @@ public final class Servers {
     }
 
     /** Returns the bond that the issuer stakes for each operator in the first batch. */
-    static long getGenesisBond(Scenario scenario) {
+    static long getGenesisBond(NetworkScenario scenario) {
         return scenario.settings().hasSmallBonds() ? 0 : LedgerConfig.DEFAULT_GENESIS_MIN_BOND;
     }
 

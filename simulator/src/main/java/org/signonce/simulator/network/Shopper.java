@@ -53,9 +53,9 @@ final class Shopper {
 
     /** Returns whether the committee and the owner's usage leave no excuse for a stranded coin. */
     boolean mustRecoverEveryCoin() {
-        Scenario.Operators operators = testbed.scenario.operators();
+        NetworkScenario.Operators operators = testbed.scenario.operators();
         return usage == Usage.INTACT
-                && operators.getQuorumOverlap() >= Scenario.SAFE_QUORUM_OVERLAP
+                && operators.getQuorumOverlap() >= NetworkScenario.SAFE_QUORUM_OVERLAP
                 && operators.hasHonestQuorum(0);
     }
 

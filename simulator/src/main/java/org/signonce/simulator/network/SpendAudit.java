@@ -172,7 +172,7 @@ final class SpendAudit {
                         .mapToLong(claim -> claim.decision().height())
                         .min()
                         .orElse(0)
-                + Scenario.ACCEPT_MARGIN_MILLIS / Scenario.BATCH_INTERVAL_MILLIS;
+                + NetworkScenario.ACCEPT_MARGIN_MILLIS / NetworkScenario.BATCH_INTERVAL_MILLIS;
         long unpaidAmount = claims.stream()
                 .filter(claim ->
                         saleIds.contains(claim.spend().id()) && claim.decision().height() < windowEndHeight - 1)

@@ -35,7 +35,7 @@ public final class Testbed {
 
     public final Simulation simulation;
     public final RandomGenerator random;
-    public final Scenario scenario;
+    public final NetworkScenario scenario;
     public final NetworkId networkId;
     public final SigningKey ledgerKey;
     public final SigningKey issuerKey;
@@ -49,7 +49,7 @@ public final class Testbed {
     /** Wraps the environment of each process on a {@link Host}, so that a test can inject a defect. */
     BiFunction<Endpoint, Environment, Environment> environmentDecorator = (_, environment) -> environment;
 
-    public Testbed(long seed, Function<RandomGenerator, Scenario> scenarioSource) {
+    public Testbed(long seed, Function<RandomGenerator, NetworkScenario> scenarioSource) {
         networkId = new NetworkId(Hash.createRandom(new SplittableRandom(seed)));
         simulation = new Simulation(seed, networkId);
         random = simulation.getRandom();
@@ -73,9 +73,9 @@ public final class Testbed {
                         ledgerKey.getPublicKey(),
                         issuerKey.getPublicKey(),
                         Simulation.START_WALL_MILLIS,
-                        Scenario.BATCH_INTERVAL_MILLIS,
+                        NetworkScenario.BATCH_INTERVAL_MILLIS,
                         scenario.settings().confirmationDepth(),
-                        Scenario.ACCEPT_MARGIN_MILLIS,
+                        NetworkScenario.ACCEPT_MARGIN_MILLIS,
                         scenario.settings().lockLifetimeMillis()),
                 List.of(),
                 IntStream.range(0, keys.size())
@@ -158,7 +158,7 @@ public final class Testbed {
 
     /** Runs {@code action} at random times, {@code meanGapMillis} apart, for the duration of the traffic. */
     void repeatDuringTraffic(long meanGapMillis, Runnable action) {
-        Duration end = Duration.ofMillis(Scenario.TRAFFIC_MILLIS);
+        Duration end = Duration.ofMillis(NetworkScenario.TRAFFIC_MILLIS);
         for (Duration delay = drawDelay(2 * meanGapMillis);
                 delay.compareTo(end) < 0;
                 delay = delay.plus(drawDelay(2 * meanGapMillis))) {

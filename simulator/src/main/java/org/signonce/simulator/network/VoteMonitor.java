@@ -218,7 +218,7 @@ final class VoteMonitor {
                                 second));
         // The deadline starts when both votes have reached honest parties, which only a run without faults guarantees.
         if (testbed.scenario.faults().isEmpty()
-                && testbed.scenario.operators().behavior() == Scenario.Behaviour.EQUIVOCATING
+                && testbed.scenario.operators().behavior() == NetworkScenario.Behavior.EQUIVOCATING
                 && first.wasSentToGateway()
                 && second.wasSentToGateway()
                 && second.timeNanos() - first.timeNanos() < EVIDENCE_DEADLINE.toNanos()) {

@@ -35,7 +35,7 @@ import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.runtime.storage.DiskFile;
 import org.signonce.simulator.network.Host;
-import org.signonce.simulator.network.Scenario;
+import org.signonce.simulator.network.NetworkScenario;
 import org.signonce.simulator.network.Servers;
 import org.signonce.simulator.network.Testbed;
 
@@ -56,8 +56,8 @@ final class StoredNetwork {
 
     record Sale(Payment payment, TapResult result) {}
 
-    final Testbed testbed =
-            new Testbed(SEED, _ -> Scenario.createScripted(1, Scenario.Behaviour.HONEST, LOCK_LIFETIME_MILLIS));
+    final Testbed testbed = new Testbed(
+            SEED, _ -> NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, LOCK_LIFETIME_MILLIS));
     final Simulation simulation = testbed.simulation;
     final Servers servers = new Servers(testbed);
     final SigningKey ownerKey = SigningKey.generate(new SplittableRandom(2));

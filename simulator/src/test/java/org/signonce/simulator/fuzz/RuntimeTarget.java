@@ -19,7 +19,7 @@ import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 import org.signonce.runtime.storage.StorageException;
-import org.signonce.simulator.network.Scenario;
+import org.signonce.simulator.network.NetworkScenario;
 import org.signonce.simulator.network.Testbed;
 
 /** The runtime's parsers, which do not read through a {@code ByteReader}. */
@@ -39,7 +39,9 @@ enum RuntimeTarget {
             case SNAPSHOT ->
                 createFile(SNAPSHOT_FILE, (_, storage) -> storage.writeSnapshotBlocking("state", new byte[9]));
             case NETWORK_DIRECTORY ->
-                Json.format(new Testbed(1, _ -> Scenario.createScripted(1, Scenario.Behaviour.HONEST, 60_000))
+                Json.format(new Testbed(
+                                        1,
+                                        _ -> NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, 60_000))
                                 .directory)
                         .getBytes(StandardCharsets.UTF_8);
         };

@@ -25,8 +25,8 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.simulator.network.NetworkScenario;
 import org.signonce.simulator.network.NetworkSimulation;
-import org.signonce.simulator.network.Scenario;
 
 /**
  * Pins the RPC messages, in one snapshot for each version that added methods. A line holds a method's ID, name and access
@@ -85,7 +85,7 @@ class WireFormatTest {
                     testbed -> testbed.simulation.getNetwork().addObserver(message -> {
                         if (message.reply() instanceof CallResult.Success<byte[]>(byte[] response)
                                 && response.length + message.request().body().length <= MAX_SAMPLE_BYTES
-                                && testbed.scenario.operators().behavior() != Scenario.Behaviour.ERRATIC) {
+                                && testbed.scenario.operators().behavior() != NetworkScenario.Behavior.ERRATIC) {
                             samples.merge(
                                     message.request().method().id(),
                                     new Sample(message.request().body(), response),

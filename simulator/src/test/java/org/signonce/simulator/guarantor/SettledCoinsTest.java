@@ -46,7 +46,7 @@ import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.simulator.network.BlockingLedger;
 import org.signonce.simulator.network.Host;
-import org.signonce.simulator.network.Scenario;
+import org.signonce.simulator.network.NetworkScenario;
 import org.signonce.simulator.network.Servers;
 import org.signonce.simulator.network.Testbed;
 
@@ -56,7 +56,7 @@ class SettledCoinsTest {
     private static final long LOCK_AMOUNT = 1_000;
 
     private final Testbed testbed =
-            new Testbed(1, _ -> Scenario.createScripted(1, Scenario.Behaviour.HONEST, 3_600_000));
+            new Testbed(1, _ -> NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, 3_600_000));
     private final Simulation simulation = testbed.simulation;
     private final NetworkDirectory directory = testbed.directory;
     private final SigningKey ownerKey = SigningKey.generate(testbed.random);

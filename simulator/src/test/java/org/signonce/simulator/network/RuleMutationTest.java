@@ -39,13 +39,13 @@ import org.signonce.simulator.guarantor.Decorators;
 class RuleMutationTest {
     private static final int MAX_SEEDS = 20;
 
-    private static final Scenario.Settings SETTINGS =
-            new Scenario.Settings(2, 1, 1, Scenario.LONG_LOCK_LIFETIME_MILLIS, 5_000, /* hasSmallBonds= */ true, false);
-    private static final Scenario HONEST =
-            new Scenario(new Scenario.Operators(3, 3, 1, 0, Scenario.Behaviour.HONEST), SETTINGS, List.of(), 300);
-    private static final Scenario EQUIVOCATING = HONEST.withQuorum(2, 3).withColluders(1);
+    private static final NetworkScenario.Settings SETTINGS = new NetworkScenario.Settings(
+            2, 1, 1, NetworkScenario.LONG_LOCK_LIFETIME_MILLIS, 5_000, /* hasSmallBonds= */ true, false);
+    private static final NetworkScenario HONEST = new NetworkScenario(
+            new NetworkScenario.Operators(3, 3, 1, 0, NetworkScenario.Behavior.HONEST), SETTINGS, List.of(), 300);
+    private static final NetworkScenario EQUIVOCATING = HONEST.withQuorum(2, 3).withColluders(1);
 
-    private record Mutant(Scenario scenario, Consumer<Testbed> defect) {}
+    private record Mutant(NetworkScenario scenario, Consumer<Testbed> defect) {}
 
     @ParameterizedTest
     @EnumSource

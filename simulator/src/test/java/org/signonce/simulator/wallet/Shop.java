@@ -29,7 +29,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.simulator.network.BlockingLedger;
-import org.signonce.simulator.network.Scenario;
+import org.signonce.simulator.network.NetworkScenario;
 import org.signonce.simulator.network.Servers;
 import org.signonce.simulator.network.Testbed;
 
@@ -135,10 +135,10 @@ final class Shop {
     }
 
     Shop(long seed) {
-        this(seed, Scenario.createScripted(1, Scenario.Behaviour.HONEST, LONG_LIFETIME_MILLIS));
+        this(seed, NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, LONG_LIFETIME_MILLIS));
     }
 
-    Shop(long seed, Scenario scenario) {
+    Shop(long seed, NetworkScenario scenario) {
         testbed = new Testbed(seed, _ -> scenario);
         simulation = testbed.simulation;
         new Servers(testbed).start();
@@ -157,14 +157,15 @@ final class Shop {
     static Shop createWithCommittees(long seed, int threshold, int size, int committeeCount, int confirmationDepth) {
         return new Shop(
                 seed,
-                new Scenario(
-                        new Scenario.Operators(threshold, size, committeeCount, 0, Scenario.Behaviour.HONEST),
-                        new Scenario.Settings(
+                new NetworkScenario(
+                        new NetworkScenario.Operators(
+                                threshold, size, committeeCount, 0, NetworkScenario.Behavior.HONEST),
+                        new NetworkScenario.Settings(
                                 1,
                                 2,
                                 confirmationDepth,
                                 LONG_LIFETIME_MILLIS,
-                                Scenario.ACCEPT_MARGIN_MILLIS,
+                                NetworkScenario.ACCEPT_MARGIN_MILLIS,
                                 false,
                                 true),
                         List.of(),
@@ -216,7 +217,7 @@ final class Shop {
     }
 
     void runBatches(int batchCount) {
-        simulation.runFor(Duration.ofMillis(batchCount * Scenario.BATCH_INTERVAL_MILLIS));
+        simulation.runFor(Duration.ofMillis(batchCount * NetworkScenario.BATCH_INTERVAL_MILLIS));
     }
 
     /** Cuts every node of these organizations off from the rest until the network is healed. */

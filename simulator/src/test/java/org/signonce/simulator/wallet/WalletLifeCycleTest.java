@@ -16,8 +16,8 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
-import org.signonce.simulator.network.Scenario;
-import org.signonce.simulator.network.Scenario.Behaviour;
+import org.signonce.simulator.network.NetworkScenario;
+import org.signonce.simulator.network.NetworkScenario.Behavior;
 
 /** Renewal, reclaim, restore and the reaction to an equivocating operator. */
 class WalletLifeCycleTest {
@@ -25,7 +25,7 @@ class WalletLifeCycleTest {
 
     @Test
     void renewsThroughSeveralLifetimesWithHalfOfItsFundsAlwaysSpendable() {
-        Shop shop = new Shop(1, Scenario.createScripted(1, Behaviour.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
         Shop.Device device = shop.createWallet(WalletConfig.DEFAULT).fundLocks(10_000);
         long remainingAmount = 10_000;
         for (int step = 0; step < 400; step++) {
@@ -42,7 +42,7 @@ class WalletLifeCycleTest {
 
     @Test
     void reclaimsByItselfALockThatExpiredWhileNoQuorumWasReachable() {
-        Shop shop = new Shop(1, Scenario.createScripted(1, Behaviour.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
         Shop.Device device = shop.createWallet(WalletConfig.DEFAULT).fundLocks(1_000);
         device.payAccepted(100);
         shop.isolate("operator-0", "operator-1", "operator-2");
@@ -53,7 +53,7 @@ class WalletLifeCycleTest {
 
     @Test
     void queuedReclaimLeavesTheLockSpendableAndRunsWhileTheWalletIsOff() {
-        Shop shop = new Shop(1, Scenario.createScripted(1, Behaviour.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         shop.await(device.wallet.reclaim());
         device.payAccepted(100);
@@ -69,7 +69,7 @@ class WalletLifeCycleTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void restoresFromItsKeyDespiteALyingGuarantor(long seed) {
-        Shop shop = new Shop(seed, Scenario.createScripted(2, Behaviour.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS));
+        Shop shop = new Shop(seed, NetworkScenario.createScripted(2, Behavior.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS));
         Shop.Device lost =
                 shop.createWallet(Shop.MANUAL.withPreferredCommitteeId(0)).fundLocks(1_000);
         lost.payAccepted(100);
@@ -113,7 +113,7 @@ class WalletLifeCycleTest {
     /** The watchtowers restart after the first certificate, so the evidence needs the ledger's copy. */
     @Test
     void movesToAHealthyCommitteeAfterAVoteAgainstALongSettledCertificateConvictsAnOperator() {
-        Shop shop = new Shop(1, Scenario.createScripted(2, Behaviour.EQUIVOCATING, 400_000));
+        Shop shop = new Shop(1, NetworkScenario.createScripted(2, Behavior.EQUIVOCATING, 400_000));
         WalletConfig config = WalletConfig.DEFAULT.withPreferredCommitteeId(0);
         Shop.Device honest = shop.createWallet(config).fundLocks(1_000);
         Shop.Device cheat =
@@ -173,11 +173,11 @@ class WalletLifeCycleTest {
     /** The lock stops being acceptable between the first attempt, whose replies are lost, and a later one. */
     @Test
     void neverReportsARefusalForATransferThatAnEarlierAttemptSettled() {
-        Shop shop = new Shop(1, Scenario.createScripted(1, Behaviour.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
         Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         Shop.Device recipient = shop.createWallet(Shop.MANUAL);
-        long expiryMillis =
-                sender.wallet.getBalance().locks().getFirst().fallbackTimeMillis() - Scenario.ACCEPT_MARGIN_MILLIS;
+        long expiryMillis = sender.wallet.getBalance().locks().getFirst().fallbackTimeMillis()
+                - NetworkScenario.ACCEPT_MARGIN_MILLIS;
         shop.simulation.runFor(Duration.ofMillis(expiryMillis - 5_000 - shop.simulation.getWallMillis()));
         shop.simulation
                 .getNetwork()

@@ -23,7 +23,7 @@ import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.SimulatedNetwork;
-import org.signonce.simulator.network.Scenario;
+import org.signonce.simulator.network.NetworkScenario;
 
 /** Coins that were signed and did not settle: after a failed tap, a restore, or a conflict between two devices. */
 class WalletRecoveryTest {
@@ -117,7 +117,7 @@ class WalletRecoveryTest {
     void restoresAndRecoversDespiteTwoLiarsOfSeven(long seed) {
         Shop shop = new Shop(
                 seed,
-                Scenario.createScripted(1, Scenario.Behaviour.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS)
+                NetworkScenario.createScripted(1, NetworkScenario.Behavior.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS)
                         .withQuorum(5, 7)
                         .withColluders(2));
         Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
@@ -239,7 +239,7 @@ class WalletRecoveryTest {
     void countsNothingOfAPartlyPaidPayment() {
         Shop shop = new Shop(
                 1,
-                Scenario.createScripted(1, Scenario.Behaviour.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS)
+                NetworkScenario.createScripted(1, NetworkScenario.Behavior.EQUIVOCATING, Shop.LONG_LIFETIME_MILLIS)
                         .withQuorum(5, 7)
                         .withColluders(3));
         Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);

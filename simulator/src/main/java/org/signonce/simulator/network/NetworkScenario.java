@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  *
  * @param faultGapMillis the mean time between two faults
  */
-public record Scenario(Operators operators, Settings settings, List<FaultKind> faults, int faultGapMillis) {
+public record NetworkScenario(Operators operators, Settings settings, List<FaultKind> faults, int faultGapMillis) {
     public static final long BATCH_INTERVAL_MILLIS = 1_000;
     public static final long TRAFFIC_MILLIS = 25_000;
 
@@ -27,7 +27,7 @@ public record Scenario(Operators operators, Settings settings, List<FaultKind> f
         {5, 7}, {5, 7}, {5, 7}, {5, 7}, {3, 5}, {3, 5}, {3, 5}, {2, 3}, {3, 4}, {4, 5}
     };
 
-    public enum Behaviour {
+    public enum Behavior {
         HONEST,
         /** Votes for every spend. */
         EQUIVOCATING,
@@ -42,7 +42,7 @@ public record Scenario(Operators operators, Settings settings, List<FaultKind> f
      * @param colluderCount the first operators, which are dishonest; all others are honest
      */
     public record Operators(
-            int threshold, int committeeSize, int committeeCount, int colluderCount, Behaviour behavior) {
+            int threshold, int committeeSize, int committeeCount, int colluderCount, Behavior behavior) {
         static Operators draw(RandomGenerator random) {
             int[] quorum = QUORUMS[random.nextInt(QUORUMS.length)];
             int overlap = 2 * quorum[0] - quorum[1];
@@ -52,13 +52,13 @@ public record Scenario(Operators operators, Settings settings, List<FaultKind> f
                 case 3, 4 -> Math.max(1, overlap - 1);
                 default -> overlap;
             };
-            Behaviour dishonest = random.nextInt(3) > 0 ? Behaviour.EQUIVOCATING : Behaviour.ERRATIC;
+            Behavior dishonest = random.nextInt(3) > 0 ? Behavior.EQUIVOCATING : Behavior.ERRATIC;
             return new Operators(
                     quorum[0],
                     quorum[1],
                     random.nextInt(1, 3),
                     colluderCount,
-                    colluderCount == 0 ? Behaviour.HONEST : dishonest);
+                    colluderCount == 0 ? Behavior.HONEST : dishonest);
         }
 
         int getCount() {
@@ -112,17 +112,17 @@ public record Scenario(Operators operators, Settings settings, List<FaultKind> f
     }
 
     /** Returns committees of 3-of-5 and two ledger partitions, without faults, for tests that script their own. */
-    public static Scenario createScripted(int committeeCount, Behaviour firstOperator, long lockLifetimeMillis) {
-        return new Scenario(
-                new Operators(3, 5, committeeCount, firstOperator == Behaviour.HONEST ? 0 : 1, firstOperator),
+    public static NetworkScenario createScripted(int committeeCount, Behavior firstOperator, long lockLifetimeMillis) {
+        return new NetworkScenario(
+                new Operators(3, 5, committeeCount, firstOperator == Behavior.HONEST ? 0 : 1, firstOperator),
                 new Settings(1, 2, 1, lockLifetimeMillis, ACCEPT_MARGIN_MILLIS, false, true),
                 List.of(),
                 1);
     }
 
-    static Scenario draw(RandomGenerator random) {
+    static NetworkScenario draw(RandomGenerator random) {
         double faultShare = random.nextInt(8) == 0 ? 0 : random.nextDouble(0.2, 1);
-        return new Scenario(
+        return new NetworkScenario(
                 Operators.draw(random),
                 Settings.draw(random),
                 Arrays.stream(FaultKind.values())
@@ -131,27 +131,27 @@ public record Scenario(Operators operators, Settings settings, List<FaultKind> f
                 random.nextInt(100, 1_000));
     }
 
-    public Scenario withQuorum(int threshold, int committeeSize) {
+    public NetworkScenario withQuorum(int threshold, int committeeSize) {
         return withOperators(new Operators(
                 threshold, committeeSize, operators.committeeCount(), operators.colluderCount(), operators.behavior()));
     }
 
     /** Returns this scenario with {@code colluderCount} operators that vote for every spend. */
-    public Scenario withColluders(int colluderCount) {
+    public NetworkScenario withColluders(int colluderCount) {
         return withOperators(new Operators(
                 operators.threshold(),
                 operators.committeeSize(),
                 operators.committeeCount(),
                 colluderCount,
-                colluderCount == 0 ? Behaviour.HONEST : Behaviour.EQUIVOCATING));
+                colluderCount == 0 ? Behavior.HONEST : Behavior.EQUIVOCATING));
     }
 
-    Scenario withFaults(FaultKind... kinds) {
-        return new Scenario(operators, settings, List.of(kinds), faultGapMillis);
+    NetworkScenario withFaults(FaultKind... kinds) {
+        return new NetworkScenario(operators, settings, List.of(kinds), faultGapMillis);
     }
 
-    private Scenario withOperators(Operators newOperators) {
-        return new Scenario(newOperators, settings, faults, faultGapMillis);
+    private NetworkScenario withOperators(Operators newOperators) {
+        return new NetworkScenario(newOperators, settings, faults, faultGapMillis);
     }
 
     boolean hasSmallQueues() {
