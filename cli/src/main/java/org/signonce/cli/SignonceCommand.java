@@ -12,6 +12,7 @@ import org.signonce.cli.cluster.OperatorCommand;
 import org.signonce.cli.cluster.PolicyCommand;
 import org.signonce.cli.cluster.ProcessCommands;
 import org.signonce.cli.cluster.ShardCommand;
+import org.signonce.cli.common.ErrorReporter;
 import org.signonce.cli.demo.DemoCommand;
 import org.signonce.cli.evidence.EvidenceCommand;
 import org.signonce.cli.merchant.MerchantCommand;

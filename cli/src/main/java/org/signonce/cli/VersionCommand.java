@@ -1,6 +1,7 @@
 package org.signonce.cli;
 
 import java.util.Objects;
+import org.signonce.cli.common.Output;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

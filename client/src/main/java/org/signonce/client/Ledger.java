@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.wallet.Futures;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;

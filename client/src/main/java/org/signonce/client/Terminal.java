@@ -7,6 +7,7 @@ import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.terminal.TerminalObserver;
+import org.signonce.client.wallet.Futures;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;

@@ -7,8 +7,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.signonce.cluster.deploy.OrganizationDirectory;
-import org.signonce.cluster.local.Directories;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;

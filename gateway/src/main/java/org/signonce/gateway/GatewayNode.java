@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
+import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.group.GroupMembership;
 import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;

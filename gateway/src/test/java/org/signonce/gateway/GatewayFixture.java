@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.ledger.LedgerConfig;
 import org.signonce.ledger.LedgerNode;
 import org.signonce.protocol.Input;

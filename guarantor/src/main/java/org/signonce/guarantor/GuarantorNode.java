@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.map.ShardMapStore;

@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import org.signonce.simulator.common.Counters;
 
 /** Runs one scenario for a range of seeds on several threads. A scenario returns its counters or throws. */
 public final class SeedRunner {

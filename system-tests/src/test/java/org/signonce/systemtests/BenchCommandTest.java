@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.signonce.cli.ExitCode;
+import org.signonce.cli.common.ExitCode;
 
 /** Runs {@code bench} on a small private cluster. It asserts what happened and what was checked, never how fast. */
 class BenchCommandTest {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.signonce.cli.ExitCode;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.Json;

@@ -8,12 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.signonce.runtime.config.Json;
-import org.signonce.testkit.bench.BenchOptions;
 import org.signonce.testkit.bench.BenchRun;
-import org.signonce.testkit.load.WorkerShare;
 import org.signonce.testkit.report.BenchReport;
 import org.signonce.testkit.report.ReportBuilder;
 import org.signonce.testkit.report.WorkerResult;
+import org.signonce.testkit.run.BenchOptions;
+import org.signonce.testkit.run.WorkerShare;
 import org.signonce.testkit.workload.Workload;
 import org.signonce.testkit.workload.WorkloadFile;
 

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.signonce.cli.ExitCode;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Terminal;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.terminal.Tap;

@@ -31,9 +31,9 @@ import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.systemtests.HttpApiClient.Reply;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.ledger.FundedLocks;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.Scenario;
 
 /**
  * Terminals of one merchant that follow the integration guide over HTTP. Their taps go into the history, and at the end

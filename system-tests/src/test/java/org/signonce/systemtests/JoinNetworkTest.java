@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.signonce.cli.ExitCode;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;

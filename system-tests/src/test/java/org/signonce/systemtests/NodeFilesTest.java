@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.signonce.cli.ExitCode;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.runtime.config.Json;
 
 /** What {@code cluster generate} writes, and what {@code init} and {@code start} refuse. No node runs. */

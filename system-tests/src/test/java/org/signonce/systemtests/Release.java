@@ -11,7 +11,7 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.signonce.cluster.local.Directories;
+import org.signonce.cluster.Directories;
 
 /** The previous release, built from the git history. Test JVMs share one build under {@code target}. */
 record Release(Path directory) {

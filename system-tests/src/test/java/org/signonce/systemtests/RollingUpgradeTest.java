@@ -12,16 +12,16 @@ import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.signonce.cluster.Directories;
 import org.signonce.cluster.NodeSpec;
-import org.signonce.cluster.local.Directories;
 import org.signonce.cluster.local.LocalCluster;
-import org.signonce.testkit.bench.BenchOptions;
 import org.signonce.testkit.bench.BenchRun;
-import org.signonce.testkit.bench.RunContext;
-import org.signonce.testkit.load.WorkerShare;
 import org.signonce.testkit.report.BenchReport;
 import org.signonce.testkit.report.ReportBuilder;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.BenchOptions;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.Scenario;
+import org.signonce.testkit.run.WorkerShare;
 import org.signonce.testkit.workload.WorkloadFile;
 
 /**

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.signonce.cluster.local.Directories;
+import org.signonce.cluster.Directories;
 import org.signonce.cluster.local.PortReservation;
 import org.signonce.guarantor.control.ratis.RaftSettings;
 import org.signonce.guarantor.control.ratis.RatisShardMapStore;

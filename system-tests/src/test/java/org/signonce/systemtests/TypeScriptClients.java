@@ -19,8 +19,8 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.runtime.config.AtomicFiles;
-import org.signonce.testkit.bench.RunContext;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.Scenario;
 
 /** Runs the TypeScript SDK's wallets and terminal in a process that is killed again and again, and records their taps. */
 final class TypeScriptClients implements Scenario {

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.signonce.cli.Output;
+import org.signonce.cli.common.Output;
 import org.signonce.runtime.config.Json;
 import org.signonce.testkit.report.FaultEvent;
 import org.signonce.testkit.report.ReportBuilder;

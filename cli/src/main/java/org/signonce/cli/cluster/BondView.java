@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.signonce.cli.TextTable;
+import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.CommitteeStates;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.BondDetails;

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.signonce.cli.TextTable;
+import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;

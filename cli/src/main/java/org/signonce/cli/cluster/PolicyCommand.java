@@ -3,7 +3,7 @@ package org.signonce.cli.cluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
-import org.signonce.cli.TextTable;
+import org.signonce.cli.common.TextTable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;

@@ -3,7 +3,7 @@ package org.signonce.cli.cluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import org.signonce.cli.TextTable;
+import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.admin.OperatorAdmin;
 import org.signonce.guarantor.control.admin.OperationStatus;
 import org.signonce.guarantor.control.admin.OperatorStatus;

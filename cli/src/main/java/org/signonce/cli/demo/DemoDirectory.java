@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.Directories;
 import org.signonce.cluster.Topology;
-import org.signonce.cluster.local.Directories;
 import org.signonce.cluster.local.LocalCluster;
 
 /**

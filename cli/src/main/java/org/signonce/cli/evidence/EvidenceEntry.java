@@ -3,7 +3,7 @@ package org.signonce.cli.evidence;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.signonce.cli.TextTable;
+import org.signonce.cli.common.TextTable;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;

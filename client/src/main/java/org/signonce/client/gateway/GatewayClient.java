@@ -27,7 +27,7 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.rpc.MethodSupport;
+import org.signonce.runtime.transport.MethodSupport;
 
 /**
  * Calls gateways. It sends each list at once and neither retries nor chooses a gateway. A callback receives a request's

@@ -24,7 +24,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.rpc.MethodSupport;
+import org.signonce.runtime.transport.MethodSupport;
 
 /** Calls guarantors and caches the routing table of each operator. Use it only on the environment's event loop. */
 public final class GuarantorClient {

@@ -25,7 +25,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.rpc.MethodSupport;
+import org.signonce.runtime.transport.MethodSupport;
 
 /** One request for the votes of one operator: splits the payments by shard and follows redirects. */
 final class VoteCall {

@@ -12,7 +12,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.rpc.MethodSupport;
+import org.signonce.runtime.transport.MethodSupport;
 
 /** Sends requests to the primaries of the ledger, with retries and with fallbacks for earlier releases. */
 final class PrimaryCaller {

@@ -13,7 +13,7 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.storage.LogSeal;
+import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
 
 /**

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.signonce.client.Futures;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
@@ -24,7 +23,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.MethodSupport;
+import org.signonce.runtime.transport.MethodSupport;
 
 /** Sends a wallet's read-only questions to all unconvicted members of a committee. */
 final class CommitteePoller {

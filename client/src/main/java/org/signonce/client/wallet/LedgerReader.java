@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.signonce.client.Futures;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Spend;

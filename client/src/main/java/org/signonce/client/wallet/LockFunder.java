@@ -2,7 +2,6 @@ package org.signonce.client.wallet;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.signonce.client.Futures;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
-import org.signonce.client.Futures;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
 

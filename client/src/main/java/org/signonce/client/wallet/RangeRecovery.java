@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.signonce.client.Futures;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.signonce.client.Futures;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.dispatch.PaymentDispatcher;
 import org.signonce.protocol.Payment;

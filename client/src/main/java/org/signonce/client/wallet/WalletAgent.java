@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.signonce.client.Futures;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.ledger.LedgerClient;
@@ -44,7 +43,7 @@ public final class WalletAgent {
     private final OffsetRecovery offsetRecovery;
     private final RangeRecovery rangeRecovery;
     private final CommitteeFinder finder;
-    private final SpendCompleter completer;
+    private final CompletionRequester completer;
     private final TransferSender transfers;
     private CompletableFuture<?> lastLedgerTask = CompletableFuture.completedFuture(null);
     private long lastMaintenanceMillis;
@@ -65,7 +64,7 @@ public final class WalletAgent {
         this.offsetRecovery = new OffsetRecovery(state, committees, poller);
         this.rangeRecovery = new RangeRecovery(store, schedule, signer, reader, committees, poller);
         this.finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
-        this.completer = new SpendCompleter(environment, router, signer);
+        this.completer = new CompletionRequester(environment, router, signer);
         this.transfers = new TransferSender(environment, router, store, signer);
     }
 

@@ -11,8 +11,8 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.storage.CorruptDataException;
-import org.signonce.runtime.storage.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 

@@ -17,11 +17,11 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.runtime.storage.DiskFile;
-import org.signonce.runtime.storage.LogSeal;
 import org.signonce.runtime.storage.StorageException;
 
 /** The last commit of each log is an acceptance, whose loss would reverse a finished purchase. */

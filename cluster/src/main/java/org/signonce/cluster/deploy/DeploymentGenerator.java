@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
 import org.signonce.cluster.node.NodeContext;

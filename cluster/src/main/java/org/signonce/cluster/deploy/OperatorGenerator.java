@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.runtime.config.Json;

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.Directories;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import org.signonce.cluster.NodeConfig;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.Endpoint;

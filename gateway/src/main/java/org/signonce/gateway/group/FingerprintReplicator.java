@@ -14,7 +14,7 @@ import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.MethodSupport;
+import org.signonce.runtime.transport.MethodSupport;
 
 /** Streams the entries of some tables to the peers, in the background. A peer that restarts gets all of them again. */
 final class FingerprintReplicator {

@@ -34,8 +34,9 @@ public enum OutboxKind {
         return createMethod(firstMethodId + 1, "heartbeat", Codec.of(Heartbeat::readFrom), Empty.CODEC);
     }
 
-    Method<CopyRequest, CopyPage> createCopyMethod() {
-        return createMethod(copyMethodId, "copy", Codec.of(CopyRequest::readFrom), Codec.of(CopyPage::readFrom));
+    Method<OutboxCopyRequest, OutboxCopyPage> createCopyMethod() {
+        return createMethod(
+                copyMethodId, "copy", Codec.of(OutboxCopyRequest::readFrom), Codec.of(OutboxCopyPage::readFrom));
     }
 
     private <Q, R> Method<Q, R> createMethod(int id, String verb, Codec<Q> requestCodec, Codec<R> responseCodec) {

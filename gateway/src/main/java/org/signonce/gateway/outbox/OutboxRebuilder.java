@@ -12,9 +12,9 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.rpc.MethodSupport;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.storage.Storage;
+import org.signonce.runtime.transport.MethodSupport;
 
 /**
  * Copies the peers' unfinished records when a gateway starts. That restores the second copy of every record that a lost
@@ -30,7 +30,7 @@ final class OutboxRebuilder {
     private final Environment environment;
     private final OutboxStore store;
     private final Consumer<OutboxEntry> copyListener;
-    private final Method<CopyRequest, CopyPage> copyMethod;
+    private final Method<OutboxCopyRequest, OutboxCopyPage> copyMethod;
     private final String markerName;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
     private boolean isDiskNew;
@@ -83,23 +83,25 @@ final class OutboxRebuilder {
 
     private void requestPage(Endpoint peer, RecordId startId) {
         List<RecordId> heldIds = store.getEntriesFrom(startId).keySet().stream()
-                .limit(CopyRequest.MAX_HELD_IDS)
+                .limit(OutboxCopyRequest.MAX_HELD_IDS)
                 .toList();
-        environment.getNetwork().call(peer, copyMethod, new CopyRequest(startId, heldIds), CALL_TIMEOUT, result -> {
-            if (result instanceof CallResult.Success<CopyPage>(CopyPage page)
-                    && (page.records().isEmpty() || store.hasCapacity())) {
-                storePage(peer, page);
-            } else if (MethodSupport.isUnknownMethod(result)) {
-                // A peer of an earlier release cannot list its records.
-                finishPeer(peer);
-            } else {
-                statesByPeer.put(peer, PeerState.FAILING);
-                environment.schedule(RETRY_DELAY, () -> requestPage(peer, startId));
-            }
-        });
+        environment
+                .getNetwork()
+                .call(peer, copyMethod, new OutboxCopyRequest(startId, heldIds), CALL_TIMEOUT, result -> {
+                    if (result instanceof CallResult.Success<OutboxCopyPage>(OutboxCopyPage page)
+                            && (page.records().isEmpty() || store.hasCapacity())) {
+                        storePage(peer, page);
+                    } else if (MethodSupport.isUnknownMethod(result)) {
+                        // A peer of an earlier release cannot list its records.
+                        finishPeer(peer);
+                    } else {
+                        statesByPeer.put(peer, PeerState.FAILING);
+                        environment.schedule(RETRY_DELAY, () -> requestPage(peer, startId));
+                    }
+                });
     }
 
-    private void storePage(Endpoint peer, CopyPage page) {
+    private void storePage(Endpoint peer, OutboxCopyPage page) {
         isGroupNew |= page.isDiskNew();
         for (OutboxRecord record : page.records()) {
             if (!store.contains(record.getId())) {
@@ -123,9 +125,9 @@ final class OutboxRebuilder {
         }
     }
 
-    private void handleRequest(CopyRequest request, Responder<CopyPage> responder) {
+    private void handleRequest(OutboxCopyRequest request, Responder<OutboxCopyPage> responder) {
         Set<RecordId> heldIds = new HashSet<>(request.heldIds());
-        RecordId lastId = request.heldIds().size() == CopyRequest.MAX_HELD_IDS
+        RecordId lastId = request.heldIds().size() == OutboxCopyRequest.MAX_HELD_IDS
                 ? request.heldIds().getLast()
                 : null;
         List<OutboxEntry> missing = new ArrayList<>();
@@ -133,7 +135,7 @@ final class OutboxRebuilder {
         RecordId firstOmittedId = null;
         for (OutboxEntry entry : store.getEntriesFrom(request.startId()).values()) {
             if (pageBytes >= MAX_PAGE_BYTES
-                    || missing.size() == CopyPage.MAX_RECORDS
+                    || missing.size() == OutboxCopyPage.MAX_RECORDS
                     || (lastId != null && entry.id.compareTo(lastId) > 0)) {
                 firstOmittedId = entry.id;
                 break;
@@ -144,6 +146,6 @@ final class OutboxRebuilder {
             }
         }
         RecordId nextId = firstOmittedId;
-        store.readRecords(missing, records -> responder.respond(new CopyPage(records, nextId, isDiskNew)));
+        store.readRecords(missing, records -> responder.respond(new OutboxCopyPage(records, nextId, isDiskNew)));
     }
 }

@@ -1,6 +1,6 @@
 package org.signonce.gateway.payment;
 
-import org.signonce.gateway.GatewayConfig;
+import org.signonce.gateway.config.GatewayConfig;
 
 /**
  * A limit on concurrent payments that refuses those that would miss their deadline, wherever the bottleneck is.

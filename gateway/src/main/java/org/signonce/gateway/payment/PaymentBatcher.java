@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.signonce.gateway.GatewayConfig;
+import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 

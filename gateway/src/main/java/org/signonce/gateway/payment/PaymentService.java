@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CollectionPurpose;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
-import org.signonce.gateway.GatewayConfig;
+import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
 import org.signonce.gateway.group.RecentSpends;

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.signonce.client.receiver.LedgerTimeBound;
-import org.signonce.gateway.GatewayConfig;
+import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;

@@ -14,6 +14,7 @@ import org.signonce.guarantor.control.admin.OperationStatus;
 import org.signonce.guarantor.control.admin.OperatorStatus;
 import org.signonce.guarantor.control.admin.OperatorStatus.ShardState;
 import org.signonce.guarantor.control.admin.ShardRequest;
+import org.signonce.guarantor.map.Leadership;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardId;
 import org.signonce.guarantor.map.ShardMap;

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
-import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.protocol.KeyRange;
 import org.signonce.runtime.Environment;

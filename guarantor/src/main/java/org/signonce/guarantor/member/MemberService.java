@@ -1,6 +1,6 @@
 package org.signonce.guarantor.member;
 
-import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LockStore;

@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.signonce.client.ledger.LedgerClient;
-import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.RecordTable;

@@ -11,7 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.store.LockStore;

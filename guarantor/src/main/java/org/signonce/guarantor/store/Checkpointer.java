@@ -2,7 +2,7 @@ package org.signonce.guarantor.store;
 
 import java.time.Duration;
 import java.util.List;
-import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.protocol.KeyRange;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;

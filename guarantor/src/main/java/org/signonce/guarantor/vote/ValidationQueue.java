@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;

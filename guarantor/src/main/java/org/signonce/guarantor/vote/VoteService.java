@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.member.ReplicaSet;

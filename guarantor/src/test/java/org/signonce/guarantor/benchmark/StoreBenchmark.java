@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import org.signonce.guarantor.GuarantorConfig;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.store.Checkpointer;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;

@@ -11,11 +11,11 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.disk.DiskStorage;
 import org.signonce.runtime.metrics.Metrics;
-import org.signonce.runtime.rpc.RpcNetwork;
-import org.signonce.runtime.storage.DiskStorage;
 import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.Storage;
+import org.signonce.runtime.transport.RpcNetwork;
 
 /** The environment of one simulated process. After the process stops, none of its tasks run. */
 public final class SimulatedEnvironment implements Environment {

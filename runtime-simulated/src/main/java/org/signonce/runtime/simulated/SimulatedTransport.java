@@ -11,7 +11,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.rpc.Transport;
+import org.signonce.runtime.transport.Transport;
 
 /** Connects one process to the simulated network. A machine with power but no process refuses connections. */
 final class SimulatedTransport implements Transport {

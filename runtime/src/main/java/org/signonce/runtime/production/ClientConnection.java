@@ -19,7 +19,7 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.rpc.RpcNetwork;
+import org.signonce.runtime.transport.RpcNetwork;
 
 /**
  * The client side of a connection. Requests wait in a bounded queue until the socket is writable, so one that times out

@@ -14,7 +14,7 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.rpc.Transport;
+import org.signonce.runtime.transport.Transport;
 
 /** Keeps at most one outgoing connection per endpoint and opens it on first use. */
 final class NettyTransport implements Transport {

@@ -23,11 +23,11 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.disk.DiskStorage;
 import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.rpc.Network;
-import org.signonce.runtime.rpc.RpcNetwork;
-import org.signonce.runtime.storage.DiskStorage;
 import org.signonce.runtime.storage.Storage;
+import org.signonce.runtime.transport.RpcNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -10,7 +10,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.rpc.Caller;
-import org.signonce.runtime.rpc.RpcNetwork;
+import org.signonce.runtime.transport.RpcNetwork;
 
 /** Accepts connections and holds the state that they share. */
 final class RpcServer {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Caller;
-import org.signonce.runtime.rpc.RpcNetwork;
-import org.signonce.runtime.rpc.Transport.ReplyChannel;
+import org.signonce.runtime.transport.RpcNetwork;
+import org.signonce.runtime.transport.Transport.ReplyChannel;
 
 /** The server side of a connection. It stops reading requests while the client does not read replies. */
 final class ServerConnection extends FramedConnection {

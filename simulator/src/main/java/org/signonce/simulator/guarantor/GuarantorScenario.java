@@ -12,7 +12,7 @@ import org.signonce.runtime.simulated.DelayRange;
 import org.signonce.runtime.simulated.SimulatedNetwork;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.runtime.simulated.SimulationFailure;
-import org.signonce.simulator.Counters;
+import org.signonce.simulator.common.Counters;
 
 /**
  * One seeded run of one operator with its production controller, under faults, competing drivers and a cheating sender.

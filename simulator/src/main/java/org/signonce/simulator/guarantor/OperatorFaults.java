@@ -17,7 +17,7 @@ import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.SimulatedNetwork;
 import org.signonce.runtime.simulated.Simulation;
-import org.signonce.simulator.Counters;
+import org.signonce.simulator.common.Counters;
 
 /** Injects random faults into a {@link SimulatedOperator}, up to the limit of the fault model. Each fault ends by itself. */
 public final class OperatorFaults {

@@ -12,7 +12,7 @@ import org.signonce.guarantor.reconfiguration.Reconfigurer;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.runtime.Cancellable;
-import org.signonce.simulator.Counters;
+import org.signonce.simulator.common.Counters;
 
 /** Starts random splits, merges and moves without regard for other drivers, and abandons some of them midway. */
 final class RandomDriver {

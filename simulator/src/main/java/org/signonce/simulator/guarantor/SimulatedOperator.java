@@ -10,8 +10,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.GuarantorNode;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.control.Controller;
 import org.signonce.guarantor.control.ControllerConfig;
 import org.signonce.guarantor.map.NodeEntry;
@@ -40,7 +40,7 @@ import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
-import org.signonce.simulator.SimulatedShardMap;
+import org.signonce.simulator.common.SimulatedShardMap;
 
 /**
  * The production nodes of one operator on simulated machines, with a shard map register, a minimal ledger and a

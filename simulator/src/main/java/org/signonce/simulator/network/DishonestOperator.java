@@ -19,7 +19,7 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.simulator.ByteMutator;
+import org.signonce.simulator.common.ByteMutator;
 
 /** A colluder as one node that keeps no records: it votes for every spend, and lies about offsets and records. */
 final class DishonestOperator {

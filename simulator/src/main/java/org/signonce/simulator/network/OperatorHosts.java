@@ -6,8 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.signonce.guarantor.GuarantorConfig;
 import org.signonce.guarantor.GuarantorNode;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.control.Controller;
 import org.signonce.guarantor.control.ControllerConfig;
 import org.signonce.guarantor.control.admin.OperationKind;
@@ -22,7 +22,7 @@ import org.signonce.runtime.Node;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.simulator.SimulatedShardMap;
+import org.signonce.simulator.common.SimulatedShardMap;
 
 /**
  * The nodes of one honest operator, each with a controller. A register replaces the shard map's consensus library, which

@@ -7,7 +7,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.SimulatedMachine;
-import org.signonce.simulator.ByteMutator;
+import org.signonce.simulator.common.ByteMutator;
 
 /** An anonymous client that resends corrupted copies of real requests. No node may halt, and no promise may break. */
 final class RequestFuzzer {

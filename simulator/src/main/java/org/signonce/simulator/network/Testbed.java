@@ -26,7 +26,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
-import org.signonce.simulator.Counters;
+import org.signonce.simulator.common.Counters;
 
 /** What all parts of one run share: the simulation, the keys, the directory and the hosts that faults may hit. */
 public final class Testbed {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.signonce.simulator.ByteMutator;
+import org.signonce.simulator.common.ByteMutator;
 
 /** Feeds every decoder seeded mutations of valid inputs: it must refuse cleanly, or return a value that round-trips. */
 class DecoderPropertyTest {

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.Scenario;
+import org.signonce.testkit.workload.CheatingSpec;
+import org.signonce.testkit.workload.OperatorSpec;
 import org.signonce.testkit.workload.Workload;
 
 /** Creates the cheating senders and dishonest operators of a workload. */

@@ -25,9 +25,10 @@ import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.production.ProductionEnvironment;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.ledger.BlockingLedgerClient;
 import org.signonce.testkit.load.WalletKeys;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.workload.OperatorSpec;
 
 /** The connections, history and counters of one scenario. Its methods block, and are thread-safe. */
 final class Attacker {

@@ -10,9 +10,9 @@ import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.ledger.FundedLocks;
 import org.signonce.testkit.load.WalletKeys;
+import org.signonce.testkit.run.RunContext;
 
 /** Funded owners that hand out unused ranges in turn. Thread-safe. */
 final class CoinPool {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /**
  * An owner settles coins to itself and later pays a merchant with them. The first certificate has the equivocators'

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.testkit.report.FaultEvent;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /**
  * Reveals lost sign-once records, which honest traffic cannot. Every honest guarantor signs a steady stream of spends.

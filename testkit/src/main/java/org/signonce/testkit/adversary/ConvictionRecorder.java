@@ -13,8 +13,8 @@ import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.Json;
-import org.signonce.testkit.bench.RunContext;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.Scenario;
 
 /** Polls the gateways' status pages, and records when all of them have listed an operator as convicted. */
 final class ConvictionRecorder implements Scenario {

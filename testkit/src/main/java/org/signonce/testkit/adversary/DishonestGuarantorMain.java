@@ -12,6 +12,7 @@ import org.signonce.runtime.rpc.Network;
 import org.signonce.testkit.fault.process.FaultyNodeMain;
 import org.signonce.testkit.fault.process.ForwardingEnvironment;
 import org.signonce.testkit.fault.process.LinkConditions;
+import org.signonce.testkit.workload.OperatorSpec;
 
 /** Runs a guarantor node that misbehaves. Its arguments are {@code CONFIG_FILE BEHAVIOR [DELAY_MILLIS]}. */
 public final class DishonestGuarantorMain {

@@ -24,6 +24,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.rpc.Responder;
+import org.signonce.testkit.workload.OperatorSpec;
 
 /** The network of a real guarantor node, with the answers to vote requests altered. */
 public final class DishonestNetwork implements Network {

@@ -14,9 +14,10 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.ConfigException;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.ledger.BlockingLedgerClient;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.Scenario;
+import org.signonce.testkit.workload.OperatorSpec;
 
 /** Launches the nodes of a workload's dishonest operators with {@link DishonestGuarantorMain}, and posts their bonds. */
 final class DishonestOperators implements Scenario {

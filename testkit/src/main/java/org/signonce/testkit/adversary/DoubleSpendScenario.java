@@ -7,8 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
-import org.signonce.testkit.adversary.CheatingSpec.Delivery;
 import org.signonce.testkit.adversary.TargetTerminal.Purchase;
+import org.signonce.testkit.workload.CheatingSpec;
+import org.signonce.testkit.workload.CheatingSpec.Delivery;
 
 /**
  * An owner colludes with the equivocators of its committee. It completes one certificate with as few honest votes as

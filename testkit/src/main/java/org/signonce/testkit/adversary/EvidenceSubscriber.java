@@ -12,8 +12,8 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.testkit.bench.RunContext;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.Scenario;
 
 /** Reads the raw feed of every watchtower, verifies each entry itself and records when it arrived. */
 final class EvidenceSubscriber implements Scenario {

@@ -2,6 +2,7 @@ package org.signonce.testkit.adversary;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /** Starts an {@link ExpiringGroup} at each attempt. */
 final class FallbackScenario extends PeriodicScenario {

@@ -28,6 +28,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /**
  * Sends each kind of invalid payment, certificate and evidence to every role that must refuse it. Afterwards the owner

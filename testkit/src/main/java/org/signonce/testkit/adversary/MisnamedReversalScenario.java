@@ -9,6 +9,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.testkit.adversary.TargetTerminal.Purchase;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /**
  * An owner shows an accepted payment at a later tap of the same terminal. That tap fails, and the terminal asks to

@@ -8,6 +8,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /**
  * An owner settles the first and the last coin of a lock to itself, each through its own honest voters, and pays the

@@ -7,8 +7,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.signonce.testkit.bench.RunContext;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.Scenario;
 
 /**
  * Runs attempts at a fixed rate, open loop. The attempts that are due at one tick form a round, which is blocking code

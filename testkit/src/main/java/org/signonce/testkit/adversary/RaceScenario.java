@@ -18,7 +18,8 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.testkit.adversary.TargetTerminal.Purchase;
-import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.workload.CheatingSpec;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /**

@@ -7,6 +7,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.testkit.adversary.TargetTerminal.Purchase;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /**
  * After an accepted payment, its owner presents it again at a terminal, at gateways and at the ledger. Another

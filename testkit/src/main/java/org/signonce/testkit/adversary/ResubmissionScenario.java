@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /** A terminal obtains the final reversal of a payment, and then submits that payment to every gateway. */
 final class ResubmissionScenario extends PeriodicScenario {

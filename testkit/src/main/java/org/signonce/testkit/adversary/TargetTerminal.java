@@ -32,7 +32,7 @@ import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.testkit.bench.RunContext;
+import org.signonce.testkit.run.RunContext;
 
 /** The honest terminals at which a scenario's owners pay, and direct access to their gateways. Thread-safe. */
 final class TargetTerminal implements TerminalObserver {

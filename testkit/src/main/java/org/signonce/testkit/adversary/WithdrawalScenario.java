@@ -8,6 +8,7 @@ import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.testkit.ledger.BlockingLedgerClient;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /**
  * A new merchant is paid, tries to move the money away, and then refunds or reverses the payment at the ledger. Half of

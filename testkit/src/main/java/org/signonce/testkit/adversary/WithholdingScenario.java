@@ -2,6 +2,7 @@ package org.signonce.testkit.adversary;
 
 import java.util.List;
 import org.signonce.testkit.adversary.TargetTerminal.Purchase;
+import org.signonce.testkit.workload.CheatingSpec;
 
 /**
  * An owner collects a certificate itself and shows it to the ledger late. For every second one it also aborts a tap

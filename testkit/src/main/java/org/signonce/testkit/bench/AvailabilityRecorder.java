@@ -11,6 +11,7 @@ import org.signonce.cluster.Role;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.testkit.report.FaultEvent;
+import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.FaultSpec;
 import org.signonce.testkit.workload.FaultType;
 

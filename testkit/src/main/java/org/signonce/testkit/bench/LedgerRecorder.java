@@ -24,6 +24,7 @@ import org.signonce.protocol.codec.Encodable;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.testkit.ledger.BlockingLedgerClient;
+import org.signonce.testkit.run.RunContext;
 
 /** Waits for settlement and copies the batches of a worker's ledger partitions into its history. */
 final class LedgerRecorder {

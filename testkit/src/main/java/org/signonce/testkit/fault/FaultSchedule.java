@@ -16,11 +16,11 @@ import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
 import org.signonce.runtime.rpc.CallFailedException;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.fault.process.FaultController;
 import org.signonce.testkit.fault.process.FaultyNodeMain;
 import org.signonce.testkit.fault.process.LinkConditions;
 import org.signonce.testkit.report.FaultEvent;
+import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.FaultSpec;
 import org.signonce.testkit.workload.FaultSpec.Action;
 

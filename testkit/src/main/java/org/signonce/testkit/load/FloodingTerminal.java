@@ -27,9 +27,9 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.Signature;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.ledger.FundedLocks;
-import org.signonce.testkit.scenario.Scenario;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.Scenario;
 
 /**
  * An abusive client: one authenticated terminal that floods the gateways and ignores their refusals. Each payment is

@@ -8,9 +8,9 @@ import java.util.stream.Stream;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.production.ProductionEnvironment;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.ledger.FundedLocks;
 import org.signonce.testkit.report.AttemptStatistics;
+import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** One worker's share of the honest wallets and their traffic, divided among load threads. */

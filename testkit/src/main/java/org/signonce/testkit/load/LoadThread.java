@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.runtime.Environment;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.load.ShopperModel.Purchase;
 import org.signonce.testkit.report.AttemptStatistics;
+import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** One load thread: it starts each purchase at its scheduled time, whatever happened to the earlier ones. */

@@ -26,9 +26,10 @@ import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.load.ShopperModel.Purchase;
 import org.signonce.testkit.report.RunCounters;
+import org.signonce.testkit.run.Merchants;
+import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** Takes purchases through a production {@link TerminalHost} and records each outcome. Runs on one event loop. */

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.api.ledger.LockOrder;
-import org.signonce.testkit.bench.RunContext;
 import org.signonce.testkit.ledger.FundedLocks;
+import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** Creates the honest wallets' locks: all at once before the run, and as top-ups during it. */

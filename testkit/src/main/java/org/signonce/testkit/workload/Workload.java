@@ -2,8 +2,6 @@ package org.signonce.testkit.workload;
 
 import java.util.List;
 import org.signonce.cluster.Topology;
-import org.signonce.testkit.adversary.CheatingSpec;
-import org.signonce.testkit.adversary.OperatorSpec;
 
 /** A parsed workload file. docs/workloads.md describes every key. */
 public record Workload(

@@ -11,8 +11,6 @@ import org.signonce.cluster.Topology;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
-import org.signonce.testkit.adversary.CheatingSpec;
-import org.signonce.testkit.adversary.OperatorSpec;
 import org.signonce.testkit.workload.TrafficSpec.Phase;
 
 /** Parses workload files. A {@link ConfigException} names the file and the offending key. */

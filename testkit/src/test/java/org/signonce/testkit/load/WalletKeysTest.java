@@ -9,6 +9,7 @@ import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.testkit.run.WorkerShare;
 
 class WalletKeysTest {
     private static final NetworkId NETWORK_ID = new NetworkId(new Hash(1, 2, 3, 4));

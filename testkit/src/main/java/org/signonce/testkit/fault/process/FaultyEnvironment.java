@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.disk.DiskStorage;
 import org.signonce.runtime.rpc.Network;
-import org.signonce.runtime.storage.DiskStorage;
 import org.signonce.runtime.storage.Storage;
 
 /** Wraps a node's environment with faults that a {@link FaultController} switches at run time. */

@@ -1,0 +1,65 @@
+package org.signonce.gateway.config;
+
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Committee;
+
+/**
+ * The tuning of one gateway. A configuration file overrides keys of {@link #DEFAULTS}.
+ *
+ * @param maxBatchSize the largest number of payments in one vote request
+ * @param batchIntervalMicros the least time between two batches of one committee, unless a batch is full
+ * @param replyLingerMillis how long a decided payment waits for the others of its request
+ * @param askAllGuarantors whether every operator is asked at once, not a quorum first. It removes the hedge delay when an
+ *     operator stalls, and is off because it costs n / k times the guarantors' work. Turn it on where capacity is ample
+ *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
+ * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
+ * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
+ * @param minPaymentsInFlight the lowest value at which a committee's adaptive limit on undecided payments starts
+ * @param maxPaymentsInFlight the limit on undecided payments of all committees
+ * @param deadlineMillis the latency at which a payment is too late; the adaptive limit refuses what would exceed it
+ * @param extraVoteAmount the amount from which {@code extraVotes} applies
+ * @param extraVotes the number of votes beyond the threshold that such a payment requires
+ * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
+ * @param maxOutboxBytes the outbox size at which payments are refused
+ * @param minQuorumOverlap the acquirer's floor on a committee's 2k - n; the network's floor applies if it is higher
+ * @param requireNamedReversals whether the binary reversal method that does not name the tap is refused. It protects
+ *     merchants from terminals that do not compare the payment ID, and is off because terminals with an SDK that knows
+ *     only that method could not reverse their failed taps. Turn it on once all are upgraded. See
+ *     journal/final-reversals.md.
+ */
+public record GatewayConfig(
+        int maxBatchSize,
+        int batchIntervalMicros,
+        int replyLingerMillis,
+        boolean askAllGuarantors,
+        int minHedgeDelayMillis,
+        int maxHedgeDelayMillis,
+        int minPaymentsInFlight,
+        int maxPaymentsInFlight,
+        int deadlineMillis,
+        long extraVoteAmount,
+        int extraVotes,
+        int takeoverDelayMillis,
+        long maxOutboxBytes,
+        int minQuorumOverlap,
+        boolean requireNamedReversals) {
+    public static final GatewayConfig DEFAULTS =
+            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 16L << 30, 1, false);
+
+    public GatewayConfig {
+        Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);
+        Arguments.requireInRange("batch_interval_micros", batchIntervalMicros, 0, 1_000_000);
+        Arguments.requirePositive("reply_linger_millis", replyLingerMillis);
+        Arguments.requirePositive("min_hedge_delay_millis", minHedgeDelayMillis);
+        Arguments.requireInRange("max_hedge_delay_millis", maxHedgeDelayMillis, minHedgeDelayMillis, 60_000);
+        Arguments.requirePositive("min_payments_in_flight", minPaymentsInFlight);
+        Arguments.requireInRange("max_payments_in_flight", maxPaymentsInFlight, minPaymentsInFlight, Integer.MAX_VALUE);
+        Arguments.requirePositive("deadline_millis", deadlineMillis);
+        Arguments.requireNonNegative("extra_vote_amount", extraVoteAmount);
+        Arguments.requireInRange("extra_votes", extraVotes, 0, Committee.MAX_SIZE);
+        Arguments.requireInRange("takeover_delay_millis", takeoverDelayMillis, 500, 3_600_000);
+        Arguments.requirePositive("max_outbox_bytes", maxOutboxBytes);
+        Arguments.requireInRange("min_quorum_overlap", minQuorumOverlap, 1, Committee.MAX_SIZE);
+    }
+}

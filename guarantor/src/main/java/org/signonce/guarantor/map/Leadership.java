@@ -1,0 +1,12 @@
+package org.signonce.guarantor.map;
+
+import org.jspecify.annotations.Nullable;
+
+/** One node's belief about who leads the shard map. It may be stale, and safety never depends on it. */
+public interface Leadership {
+    boolean isLeader();
+
+    /** Returns the ID of the leading node, or null if none is known. */
+    @Nullable
+    String findLeaderNodeId();
+}

@@ -1,0 +1,90 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.simulated.DelayRange;
+
+class LedgerOverloadTest {
+    private final SimulatedLedger ledger = new SimulatedLedger();
+    private final SigningKey merchant = ledger.keys.createKey();
+    private final OwnedLock lock = ledger.fundLock(5000);
+    private final int partition = ledger.getPartition(lock);
+    private final LedgerClient abusiveClient =
+            new LedgerClient(ledger.simulation.addClientMachine("abusive").boot(), ledger.directory, Duration.ZERO);
+    private final LedgerClient honestClient =
+            new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO);
+    private final List<ErrorCode> errors = new ArrayList<>();
+
+    @Test
+    void floodOfSubmissionsIsBoundedAndLeavesRoomForOthers() {
+        ledger.getPrimary(partition).setOffloadLatency(new DelayRange(Duration.ofSeconds(2), Duration.ofSeconds(2)));
+        byte[] emptyBundle = new CertificateBundle(List.of()).encode();
+        for (int count = 0; count < 1000; count++) {
+            abusiveClient.submitBundle(partition, emptyBundle, this::recordError);
+        }
+        ledger.simulation.runFor(Duration.ofSeconds(1));
+
+        long backlogBytes = ledger.<PartitionStatus>call(callback -> honestClient.getStatus(partition, callback))
+                .backlogBytes();
+        List<Certificate> certificates = List.of(ledger.certify(ledger.createSpend(lock, 0, 10, merchant)));
+        List<Decision> decisions = ledger.call(callback -> honestClient.submitCertificates(certificates, callback));
+
+        assertThat(errors).hasSizeGreaterThan(700).containsOnly(ErrorCode.OVERLOADED);
+        assertThat(backlogBytes).isBetween(200_000L, 300_000L);
+        assertThat(decisions.getFirst().outcome()).isEqualTo(Outcome.SETTLED);
+    }
+
+    @Test
+    void floodOfLongPollsIsBoundedAndEndsByItself() {
+        for (int count = 0; count < 1000; count++) {
+            abusiveClient.pollEvidence(partition, Long.MAX_VALUE, this::recordError);
+        }
+        ledger.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(errors).hasSizeGreaterThan(700).containsOnly(ErrorCode.OVERLOADED);
+        assertThat(ledger.<LockStatus>call(callback -> honestClient.getLock(0, lock.owner(), lock.id(), callback))
+                        .lock())
+                .isEqualTo(lock.lock());
+        ledger.simulation.runFor(LedgerMethods.MAX_POLL_DURATION);
+        assertThat(ledger.<PartitionStatus>call(callback -> abusiveClient.getStatus(partition, callback))
+                        .liveLockCount())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void queriesBeyondTheLedgerAreAnsweredWithoutHarm() {
+        ledger.client.getBatch(partition, Long.MAX_VALUE, this::recordError);
+        ledger.client.exportBatch(partition, Long.MAX_VALUE, 0, this::recordError);
+        ledger.client.getLockIds(partition, 1, Integer.MAX_VALUE, this::recordError);
+        ledger.client.getLock(0, lock.owner(), Hash.ZERO, this::recordError);
+        ExportPage page = ledger.call(callback -> ledger.client.exportBatch(partition, 1, Integer.MAX_VALUE, callback));
+        ledger.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(errors).hasSize(4).containsOnly(ErrorCode.NOT_FOUND);
+        assertThat(page.entries()).isEmpty();
+    }
+
+    private void recordError(CallResult<?> result) {
+        if (result instanceof CallResult.Failure<?> failure) {
+            errors.add(failure.code());
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package org.signonce.runtime.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.signonce.runtime.storage.CorruptDataException;
+import org.signonce.runtime.storage.Disk;
+import org.signonce.runtime.storage.DiskFile;
+import org.signonce.runtime.storage.MissingDataException;
+import org.signonce.runtime.storage.RecordLog.Entry;
+
+/**
+ * The files of one log, with blocking operations. One thread at a time may modify the set while others read durable
+ * records.
+ *
+ * <p>A deleted segment is kept as a spare and overwritten later, because fdatasync of an overwrite needs no file system
+ * journal commit.
+ */
+final class SegmentSet {
+    static final String SEGMENT_SUFFIX = ".log";
+    static final String SPARE_SUFFIX = ".spare";
+
+    private static final int MAX_SPARE_COUNT = 16;
+    private static final int MIN_READ_BUFFER_BYTES = 4 << 10;
+    private static final int MAX_READ_BUFFER_BYTES = 1 << 20;
+
+    private final Disk disk;
+    private final String name;
+    private final long segmentBytes;
+    private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+    private final Deque<String> spareFileNames = new ArrayDeque<>();
+    private ByteBuffer groupBuffer = ByteBuffer.allocate(0);
+
+    SegmentSet(Disk disk, String name, long segmentBytes) {
+        this.disk = disk;
+        this.name = name;
+        this.segmentBytes = segmentBytes;
+    }
+
+    /** Returns the files of log {@code name} that end in {@code suffix}, in position order. */
+    static List<String> listFiles(Disk disk, String name, String suffix) throws IOException {
+        return disk.listFiles().stream()
+                .filter(fileName -> fileName.matches(name + "\\.[0-7][0-9a-f]{15}\\" + suffix))
+                .toList();
+    }
+
+    void create(long salt) throws IOException {
+        addSegment(0, salt);
+    }
+
+    /** Opens the existing segments, removes a torn tail and returns the end position. */
+    long recover() throws IOException {
+        for (String fileName : listFiles(disk, name, SEGMENT_SUFFIX)) {
+            long startPosition = Long.parseLong(fileName, name.length() + 1, name.length() + 17, 16);
+            segments.put(startPosition, Segment.open(disk, fileName, startPosition));
+        }
+        if (segments.isEmpty()) {
+            throw new MissingDataException("log %s does not exist in %s".formatted(name, disk));
+        }
+        spareFileNames.addAll(listFiles(disk, name, SPARE_SUFFIX));
+        long endPosition = getLastSegment().recoverEndPosition();
+        truncateFrom(endPosition);
+        return endPosition;
+    }
+
+    /** Returns the start of the segment that holds {@code position}, or of the first segment if there is none. */
+    long getSegmentStart(long position) {
+        return Objects.requireNonNullElseGet(segments.floorKey(position), segments::firstKey);
+    }
+
+    /** Writes and fsyncs one group commit of {@code groupBytes} bytes at the end of the log. */
+    void writeGroup(long position, List<byte[]> payloads, int groupBytes) throws IOException {
+        Segment segment = getLastSegment();
+        if (position - segment.startPosition() >= segmentBytes) {
+            segment = addSegment(position, segment.salt());
+        }
+        if (groupBuffer.capacity() < groupBytes) {
+            groupBuffer = ByteBuffer.allocate(groupBytes + groupBytes / 2);
+        }
+        groupBuffer.clear();
+        for (byte[] payload : payloads) {
+            segment.encodeRecord(groupBuffer, position, payload);
+        }
+        segment.file().write(segment.toFileOffset(position), groupBuffer.flip());
+        segment.file().sync();
+    }
+
+    /** Returns whether a record below {@code limitPosition} starts at {@code position}. */
+    boolean hasRecordAt(long position, long limitPosition) throws IOException {
+        Map.Entry<Long, Segment> segment = segments.floorEntry(position);
+        return segment != null && segment.getValue().hasRecordAt(position, limitPosition);
+    }
+
+    /** Reads records in {@code [fromPosition, limitPosition)}: at least one, and then until {@code maxBytes}. */
+    void readRecords(long fromPosition, long limitPosition, long maxBytes, Consumer<Entry> consumer)
+            throws IOException {
+        long stopPosition = fromPosition + Math.min(limitPosition - fromPosition, Math.max(1, maxBytes));
+        int bufferBytes = Math.clamp(maxBytes, MIN_READ_BUFFER_BYTES, MAX_READ_BUFFER_BYTES);
+        long position = fromPosition;
+        while (position < stopPosition) {
+            Map.Entry<Long, Segment> segment = segments.floorEntry(position);
+            if (segment == null) {
+                throw new CorruptDataException("log %s has no segment for position %d".formatted(name, position));
+            }
+            long segmentEnd =
+                    Math.min(limitPosition, Objects.requireNonNullElse(segments.higherKey(position), limitPosition));
+            position = segment.getValue().readRecords(position, segmentEnd, bufferBytes, entry -> {
+                consumer.accept(entry);
+                return entry.getNextPosition() < stopPosition;
+            });
+            if (position < Math.min(segmentEnd, stopPosition)) {
+                throw new CorruptDataException("log segment %s has no valid record at position %d"
+                        .formatted(segment.getValue().fileName(), position));
+            }
+        }
+    }
+
+    /** Deletes the segments that start before {@code startPosition}, oldest first, so a crash leaves no gap. */
+    void deleteBefore(long startPosition) throws IOException {
+        for (Segment segment : new ArrayList<>(segments.headMap(startPosition).values())) {
+            segments.remove(segment.startPosition());
+            segment.file().close();
+            if (spareFileNames.size() < MAX_SPARE_COUNT) {
+                String spareFileName = formatFileName(segment.startPosition(), SPARE_SUFFIX);
+                disk.rename(segment.fileName(), spareFileName);
+                spareFileNames.add(spareFileName);
+            } else {
+                disk.delete(segment.fileName());
+            }
+            disk.syncDirectory();
+        }
+    }
+
+    /** Removes all bytes from {@code position} on, so that no old record can follow a newly written one. */
+    void truncateFrom(long position) throws IOException {
+        for (Segment segment : new ArrayList<>(segments.tailMap(position, false).values()).reversed()) {
+            segments.remove(segment.startPosition());
+            segment.file().close();
+            disk.delete(segment.fileName());
+            disk.syncDirectory();
+        }
+        Segment segment = getLastSegment();
+        segment.file().truncate(segment.toFileOffset(position));
+        segment.file().sync();
+    }
+
+    void close() throws IOException {
+        for (Segment segment : segments.values()) {
+            segment.file().close();
+        }
+    }
+
+    private Segment getLastSegment() {
+        return segments.lastEntry().getValue();
+    }
+
+    /** The header is durable before the file gets its name, so a segment with a damaged header is never a torn one. */
+    private Segment addSegment(long startPosition, long salt) throws IOException {
+        String spareFileName =
+                spareFileNames.isEmpty() ? formatFileName(startPosition, SPARE_SUFFIX) : spareFileNames.remove();
+        try (DiskFile file = disk.open(spareFileName)) {
+            file.write(0, Segment.encodeHeader(startPosition, salt));
+            file.sync();
+        }
+        String fileName = formatFileName(startPosition, SEGMENT_SUFFIX);
+        disk.rename(spareFileName, fileName);
+        disk.syncDirectory();
+        Segment segment = new Segment(fileName, disk.open(fileName), startPosition, salt);
+        segments.put(startPosition, segment);
+        return segment;
+    }
+
+    private String formatFileName(long startPosition, String suffix) {
+        return "%s.%016x%s".formatted(name, startPosition, suffix);
+    }
+}

@@ -1,0 +1,197 @@
+package org.signonce.runtime.transport;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Handler;
+import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.Responder;
+import org.signonce.runtime.transport.Transport.ReplyChannel;
+
+/** Method dispatch, access control, decoding and timeouts on any {@link Transport}. */
+public final class RpcNetwork implements Network {
+    private record Registration<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
+
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final @Nullable String organization;
+    private final Transport transport;
+    private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
+
+    /** {@code organization} is this process's own, or null if it is anonymous. */
+    public RpcNetwork(
+            Environment environment, NetworkId networkId, @Nullable String organization, Transport transport) {
+        this.environment = environment;
+        this.networkId = networkId;
+        this.organization = organization;
+        this.transport = transport;
+    }
+
+    @Override
+    public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
+        Registration<?, ?> existing = registrations.putIfAbsent(method.id(), new Registration<>(method, handler));
+        if (existing != null) {
+            throw new IllegalStateException("cannot register %s: method ID %d belongs to %s"
+                    .formatted(method.name(), method.id(), existing.method().name()));
+        }
+    }
+
+    @Override
+    public <R> void call(
+            Endpoint endpoint, EncodedRequest<R> request, Duration timeout, Consumer<CallResult<R>> callback) {
+        if (request.body().length > MAX_MESSAGE_BYTES) {
+            String message = describeOversized(request.method().name() + " request", request.body().length);
+            environment.execute(() -> callback.accept(new CallResult.Failure<>(ErrorCode.TOO_LARGE, message)));
+            return;
+        }
+        PendingCall<R> call = new PendingCall<>(request.method(), callback);
+        call.timer = environment.schedule(timeout, () -> call.expire(endpoint, timeout));
+        call.exchange = transport.send(endpoint, request, call::complete);
+    }
+
+    @Override
+    public void trustOrganization(String organization, String caCertificatePem) {
+        transport.trustOrganization(organization, caCertificatePem);
+    }
+
+    /** Returns the message of a {@code TOO_LARGE} error. */
+    public static String describeOversized(String subject, long byteCount) {
+        return "%s has %d bytes, the limit is %d".formatted(subject, byteCount, MAX_MESSAGE_BYTES);
+    }
+
+    /** Handles a received request. The handler sees it only if the caller is authorized and the body decodes. */
+    public void dispatch(Caller caller, int methodId, byte[] body, ReplyChannel channel) {
+        Registration<?, ?> registration = registrations.get(methodId);
+        if (registration == null) {
+            sendError(channel, ErrorCode.UNKNOWN_METHOD, "this server has no method with ID " + methodId);
+        } else {
+            dispatchRegistered(registration, caller, body, channel);
+        }
+    }
+
+    private <Q, R> void dispatchRegistered(
+            Registration<Q, R> registration, Caller caller, byte[] body, ReplyChannel channel) {
+        Method<Q, R> method = registration.method();
+        if (method.access() == Access.SAME_ORGANIZATION
+                && (organization == null || !organization.equals(caller.organization()))) {
+            sendError(
+                    channel,
+                    caller.isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,
+                    "%s requires a client certificate of organization %s".formatted(method.name(), organization));
+            return;
+        }
+        Q request;
+        try {
+            request = method.requestCodec().decode(networkId, body);
+        } catch (DecodeException exception) {
+            sendError(
+                    channel,
+                    ErrorCode.MALFORMED,
+                    "invalid %s request: %s".formatted(method.name(), exception.getMessage()));
+            return;
+        }
+        registration.handler().handle(caller, request, new ChannelResponder<>(method, channel));
+    }
+
+    /** Counts a request that was answered with an error. */
+    public void countError(ErrorCode code) {
+        environment
+                .getMetrics()
+                .getCounter("signonce_rpc_errors_total", "Requests answered with an error.", "code", code.name())
+                .increment();
+    }
+
+    private void sendError(ReplyChannel channel, ErrorCode code, String message) {
+        countError(code);
+        channel.send(new CallResult.Failure<>(code, message));
+    }
+
+    private final class PendingCall<R> {
+        private final Method<?, R> method;
+        private final Consumer<CallResult<R>> callback;
+        private Cancellable timer = Cancellable.NONE;
+        private Cancellable exchange = Cancellable.NONE;
+        private boolean isCompleted;
+
+        private PendingCall(Method<?, R> method, Consumer<CallResult<R>> callback) {
+            this.method = method;
+            this.callback = callback;
+        }
+
+        private void expire(Endpoint endpoint, Duration timeout) {
+            exchange.cancel();
+            complete(new CallResult.Failure<>(
+                    ErrorCode.TIMEOUT,
+                    endpoint + " did not answer " + method.name() + " within " + timeout.toMillis() + " ms"));
+        }
+
+        private void complete(CallResult<byte[]> reply) {
+            if (!isCompleted) {
+                isCompleted = true;
+                timer.cancel();
+                callback.accept(decodeReply(reply));
+            }
+        }
+
+        private CallResult<R> decodeReply(CallResult<byte[]> reply) {
+            try {
+                return reply.map(body -> method.responseCodec().decode(networkId, body));
+            } catch (DecodeException exception) {
+                return new CallResult.Failure<>(
+                        ErrorCode.MALFORMED,
+                        "invalid %s response: %s".formatted(method.name(), exception.getMessage()));
+            }
+        }
+    }
+
+    private final class ChannelResponder<R> implements Responder<R> {
+        private final Method<?, R> method;
+        private final ReplyChannel channel;
+        private boolean isCompleted;
+
+        private ChannelResponder(Method<?, R> method, ReplyChannel channel) {
+            this.method = method;
+            this.channel = channel;
+        }
+
+        @Override
+        public void respond(R response) {
+            if (isCompleted) {
+                return;
+            }
+            byte[] body = method.responseCodec().encode(response);
+            if (body.length > MAX_MESSAGE_BYTES) {
+                fail(ErrorCode.TOO_LARGE, describeOversized(method.name() + " response", body.length));
+                return;
+            }
+            isCompleted = true;
+            channel.send(new CallResult.Success<>(body));
+        }
+
+        @Override
+        public void fail(ErrorCode code, String message) {
+            if (!isCompleted) {
+                isCompleted = true;
+                sendError(channel, code, message);
+            }
+        }
+
+        @Override
+        public boolean isOpen() {
+            return !isCompleted && channel.isOpen();
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package org.signonce.testkit.run;
+
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.PartitionKey;
+
+/** One of {@code count} load generator processes. Each owns an equal contiguous range of partition keys. */
+public record WorkerShare(int index, int count) {
+    private static final int MAX_COUNT = 4_096;
+
+    public WorkerShare {
+        if (count < 1 || count > MAX_COUNT || index < 0 || index >= count) {
+            throw new IllegalArgumentException("expected 0 <= worker index < worker count <= %d, got %d and %d"
+                    .formatted(MAX_COUNT, index, count));
+        }
+    }
+
+    public KeyRange getKeyRange(int committeeCount) {
+        long keyCount = committeeCount * PartitionKey.HASH_COUNT;
+        return new KeyRange(Math.ceilDiv(keyCount * index, count), Math.ceilDiv(keyCount * (index + 1), count));
+    }
+
+    /** Returns this worker's part of {@code total}; the parts of all workers add up to it. */
+    public int divideCount(long total) {
+        return Math.toIntExact(total * (index + 1) / count - total * index / count);
+    }
+}
