@@ -13,6 +13,7 @@
     <module>protocol</module>
     <module>runtime</module>
     <module>runtime-simulated</module>
+    <module>rpc-client</module>
     <module>client</module>
     <module>guarantor</module>
     <module>ledger</module>
@@ -23,6 +24,7 @@
     <module>testkit</module>
     <module>simulator</module>
     <module>cli</module>
+    <module>bench</module>
     <module>distribution</module>
     <module>system-tests</module>
   </modules>

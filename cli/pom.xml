@@ -11,7 +11,12 @@
   <dependencies>
     <dependency>
       <groupId>org.signonce</groupId>
-      <artifactId>signonce-testkit</artifactId>
+      <artifactId>signonce-cluster</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.signonce</groupId>
+      <artifactId>signonce-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -25,7 +30,7 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
-          <!-- target/lib is the complete class path of the launcher. -->
+          <!-- target/lib is the launcher's class path, except for 'bench' and 'check'. -->
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
           <archive>
             <manifest>

@@ -7,11 +7,11 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>signonce-client</artifactId>
-  <description>The Java SDK: wallet, terminal and receiver.</description>
+  <description>The Java SDK: wallet, terminal and ledger access.</description>
   <dependencies>
     <dependency>
       <groupId>org.signonce</groupId>
-      <artifactId>signonce-runtime</artifactId>
+      <artifactId>signonce-rpc-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

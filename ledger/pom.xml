@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>org.signonce</groupId>
-      <artifactId>signonce-client</artifactId>
+      <artifactId>signonce-rpc-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>org.signonce</groupId>
+      <artifactId>signonce-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.signonce</groupId>
       <artifactId>signonce-guarantor</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>org.signonce</groupId>
-      <artifactId>signonce-cli</artifactId>
+      <artifactId>signonce-bench</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>org.signonce</groupId>
+      <artifactId>signonce-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.signonce</groupId>
       <artifactId>signonce-checker</artifactId>
       <version>${project.version}</version>
     </dependency>

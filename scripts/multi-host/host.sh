@@ -93,7 +93,7 @@ start_node() {
   (
     cd "$data_directory/$1"
     exec nohup "${JAVA_HOME:?must name a JDK 25}/bin/java" -XX:+PerfDisableSharedMem "${java_options[@]}" \
-      -cp "$library_directory/*" @java.args
+      -cp "$library_directory/*:$library_directory/bench/*" @java.args
   ) </dev/null >>"$output_directory/$1.log" 2>&1 3<&- &
   pid=$!
   echo "$pid" >"$output_directory/$1.pid"

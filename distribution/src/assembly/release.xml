@@ -20,7 +20,8 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
-        <include>LICENSE*</include>
+        <include>CHANGELOG.md</include>
+        <include>SECURITY.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
@@ -31,12 +32,12 @@
         <exclude>**/node_modules/**</exclude>
       </excludes>
     </fileSet>
-  </fileSets>
-  <dependencySets>
-    <dependencySet>
+    <fileSet>
+      <directory>../cli/target/lib</directory>
       <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <scope>runtime</scope>
-    </dependencySet>
-  </dependencySets>
+      <includes>
+        <include>**/*.jar</include>
+      </includes>
+    </fileSet>
+  </fileSets>
 </assembly>

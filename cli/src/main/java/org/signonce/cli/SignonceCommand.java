@@ -1,8 +1,6 @@
 package org.signonce.cli;
 
 import java.nio.file.Path;
-import org.signonce.cli.bench.BenchCommand;
-import org.signonce.cli.bench.CheckCommand;
 import org.signonce.cli.cluster.BondCommand;
 import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.CommitteeCommand;
@@ -44,11 +42,12 @@ import picocli.CommandLine.ScopeType;
             CommitteeCommand.class,
             BondCommand.class,
             PolicyCommand.class,
-            BenchCommand.class,
-            CheckCommand.class,
             VersionCommand.class,
         },
-        footer = "%nIn a source checkout, 'signonce test' runs the format check, the linters and every test.",
+        footer = {
+            "%n'signonce bench' runs a workload, and 'signonce check' checks a recorded history.",
+            "In a source checkout, 'signonce test' runs the format check, the linters and every test."
+        },
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:success",
@@ -67,9 +66,13 @@ public final class SignonceCommand {
     boolean helpRequested;
 
     /** Returns the parser with the shared error handling. Tests set its output writers and call {@code execute}. */
-    public static CommandLine createCommandLine() {
+    public static CommandLine createCommandLine(Object... extraSubcommands) {
         var errorReporter = new ErrorReporter();
-        return new CommandLine(new SignonceCommand())
+        var commandLine = new CommandLine(new SignonceCommand());
+        for (Object subcommand : extraSubcommands) {
+            commandLine.addSubcommand(subcommand);
+        }
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(110)
                 .setExpandAtFiles(false)

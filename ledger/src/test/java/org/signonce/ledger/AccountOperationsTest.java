@@ -114,7 +114,7 @@ class AccountOperationsTest {
         LockStatus status = ledger.getLock(lock);
 
         assertThat(status.lock()).isEqualTo(lock);
-        assertThat(status.proof().header().header().height()).isEqualTo(height);
+        assertThat(status.proof().getCreationHeight()).isEqualTo(height);
         assertThat(new SpendValidator(ledger.parameters)
                         .verifyLockProof(lock.computeId(ledger.keys.networkId), status.proof()))
                 .isTrue();
@@ -124,11 +124,7 @@ class AccountOperationsTest {
     void bulkPagesAndOwnerListingProveEveryLock() {
         List<SimulatedLedger.OwnedLock> locks =
                 ledger.fundLocks(Collections.nCopies(2500, payee), 7, SimulatedLedger.DISTANT_HEIGHT);
-        long height = ledger.getLock(locks.getFirst().lock())
-                .proof()
-                .header()
-                .header()
-                .height();
+        long height = ledger.getLock(locks.getFirst().lock()).proof().getCreationHeight();
         int partition = ledger.getPartition(locks.getFirst());
         SpendValidator validator = new SpendValidator(ledger.parameters);
 

@@ -6,20 +6,31 @@ import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.MerklePath;
 
-/** The Merkle path from a lock's ID to the lock root of a confirmed batch. Its tag leaves room for other kinds. */
-public record LockProof(MerklePath path, SignedHeader header) implements Encodable {
-    private static final int BATCH_INCLUSION_TAG = 1;
+/** Shows that the ledger has created a lock. */
+public sealed interface LockProof extends Encodable {
+    /** Returns the height of the batch that created the lock. */
+    long getCreationHeight();
 
-    public static LockProof readFrom(ByteReader reader) {
+    static LockProof readFrom(ByteReader reader) {
         int tag = reader.readByte();
-        if (tag != BATCH_INCLUSION_TAG) {
+        if (tag != BatchInclusion.TAG) {
             throw new DecodeException("lock proof tag must be 1, got " + tag);
         }
-        return new LockProof(MerklePath.readFrom(reader), SignedHeader.readFrom(reader));
+        return new BatchInclusion(MerklePath.readFrom(reader), SignedHeader.readFrom(reader));
     }
 
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeByte(BATCH_INCLUSION_TAG).write(path).write(header);
+    /** The Merkle path from a lock's ID to the lock root of a confirmed batch. */
+    record BatchInclusion(MerklePath path, SignedHeader header) implements LockProof {
+        private static final int TAG = 1;
+
+        @Override
+        public long getCreationHeight() {
+            return header.header().height();
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(path).write(header);
+        }
     }
 }

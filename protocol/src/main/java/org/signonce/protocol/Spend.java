@@ -122,7 +122,18 @@ public final class Spend implements Encodable {
 
     /** Returns the lock that this spend creates, or null if it pays an account. */
     public @Nullable Lock getPayeeLock() {
-        return payee instanceof Payee.NewLock newLock ? new Lock(newLock.terms(), amount, id) : null;
+        return switch (payee) {
+            case Payee.Account _ -> null;
+            case Payee.NewLock(LockTerms terms) -> new Lock(terms, amount, id);
+        };
+    }
+
+    /** Returns whether the payee is a merchant: an account other than the owner's. */
+    public boolean isMerchantPayment() {
+        return switch (payee) {
+            case Payee.Account(PublicKey account) -> !account.equals(owner);
+            case Payee.NewLock _ -> false;
+        };
     }
 
     /** Returns whether {@code other} is a different spend that consumes one of this spend's coins. */

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.MerklePath;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SignatureBatch;
 
@@ -148,12 +149,13 @@ public final class SpendValidator {
     }
 
     public boolean verifyLockProof(Hash lockId, LockProof proof) {
-        SignedHeader header = proof.header();
-        return header.status() == SignedHeader.Status.CONFIRMED
-                && proof.path()
-                        .computeRoot(parameters.networkId(), lockId)
-                        .equals(header.header().lockRoot())
-                && verifyHeader(header);
+        return switch (proof) {
+            case LockProof.BatchInclusion(MerklePath path, SignedHeader header) ->
+                header.status() == SignedHeader.Status.CONFIRMED
+                        && path.computeRoot(parameters.networkId(), lockId)
+                                .equals(header.header().lockRoot())
+                        && verifyHeader(header);
+        };
     }
 
     /** Verifies the ledger's signature of {@code header}, with a cache. */

@@ -52,18 +52,19 @@ class SpendValidatorTest {
     @Test
     void refusesUnconfirmedForgedAndUnrelatedProofs() {
         assertThat(validator.validatePayment(payment)).isNull();
-        LockProof sealed =
+        var sealed = (LockProof.BatchInclusion)
                 network.prove(lock.lock(), SignedHeader.Status.SEALED).proof();
+        var confirmed = (LockProof.BatchInclusion) lock.proof();
         SignedHeader relabelled = new SignedHeader(
                 sealed.header().header(),
                 SignedHeader.Status.CONFIRMED,
                 sealed.header().signature());
-        SignedHeader forged = SignedHeader.sign(
-                network.networkId, lock.proof().header().header(), SignedHeader.Status.CONFIRMED, owner);
+        SignedHeader forged =
+                SignedHeader.sign(network.networkId, confirmed.header().header(), SignedHeader.Status.CONFIRMED, owner);
         for (LockProof proof : List.of(
                 sealed,
-                new LockProof(sealed.path(), relabelled),
-                new LockProof(lock.proof().path(), forged),
+                new LockProof.BatchInclusion(sealed.path(), relabelled),
+                new LockProof.BatchInclusion(confirmed.path(), forged),
                 network.createLock(owner, 1).proof())) {
             Payment unproven = new Payment(payment.signedSpend(), List.of(new ProvenLock(lock.lock(), proof)));
             assertThat(validator.validatePayment(unproven)).isEqualTo(RefusalCode.INVALID_LOCK_PROOF);

@@ -60,7 +60,8 @@ public final class TestNetwork {
                 networkId, List.of(Hash.createRandom(random), lock.computeId(networkId), Hash.createRandom(random)));
         BatchHeader header = new BatchHeader(1, parameters.getBatchTimeMillis(1), Hash.ZERO, tree.getRoot(), Hash.ZERO);
         return new ProvenLock(
-                lock, new LockProof(tree.getPath(1), SignedHeader.sign(networkId, header, status, ledgerKey)));
+                lock,
+                new LockProof.BatchInclusion(tree.getPath(1), SignedHeader.sign(networkId, header, status, ledgerKey)));
     }
 
     /** Creates a payment with a fresh payment ID to the issuer's account. */

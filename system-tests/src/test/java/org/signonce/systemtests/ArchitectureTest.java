@@ -1,21 +1,34 @@
 package org.signonce.systemtests;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.GeneralCodingRules.NO_CLASSES_SHOULD_ACCESS_STANDARD_STREAMS;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.client.Invoice;
+import org.signonce.protocol.crypto.NetworkId;
 
 /** The dependency direction between modules, and the rules that keep servers deterministic. */
 class ArchitectureTest {
@@ -46,6 +59,33 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("org.signonce..").and(not(selectModules(allowedModules))))
                 .check(CLASSES);
+    }
+
+    /** The two exceptions are names that released programs import, so neither class can move. */
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("org.signonce.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(resideInAPackage("org.signonce.client.*"), equivalentTo(Invoice.class))
+                .ignoreDependency(resideInAPackage("org.signonce.protocol.codec"), equivalentTo(NetworkId.class))
+                .check(CLASSES);
+    }
+
+    @Test
+    void noTwoSourceFilesHaveOneName() throws IOException {
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> modules =
+                Files.newDirectoryStream(Path.of(".."), module -> Files.isDirectory(module.resolve("src")))) {
+            for (Path module : modules) {
+                try (Stream<Path> files = Files.walk(module.resolve("src"))) {
+                    files.map(file -> file.getFileName().toString())
+                            .filter(name -> name.endsWith(".java"))
+                            .forEach(names::add);
+                }
+            }
+        }
+        assertThat(names).contains("ArchitectureTest.java").doesNotHaveDuplicates();
     }
 
     @Test

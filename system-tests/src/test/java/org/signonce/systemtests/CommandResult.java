@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Arrays;
-import org.signonce.cli.SignonceCommand;
+import org.signonce.bench.BenchMain;
 import org.signonce.runtime.config.Json;
 
 /** The result of a {@code signonce} command that ran in this JVM. */
@@ -13,7 +13,7 @@ public record CommandResult(int exitCode, String stdout, String stderr) {
     public static CommandResult runCommand(Object... arguments) {
         var stdout = new StringWriter();
         var stderr = new StringWriter();
-        int exitCode = SignonceCommand.createCommandLine()
+        int exitCode = BenchMain.createCommandLine()
                 .setOut(new PrintWriter(stdout, true))
                 .setErr(new PrintWriter(stderr, true))
                 .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));

@@ -9,6 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,6 +60,7 @@ class PackagingTest {
     @Test
     void cloneOfTheGitUrlPays() throws Exception {
         assertLauncherPays(clone.resolve("signonce"));
+        assertOnlyBenchHasTestCode(clone.resolve("signonce"));
     }
 
     @Test
@@ -71,6 +76,7 @@ class PackagingTest {
         assertThat(installation.resolve("pom.xml")).doesNotExist();
         assertThat(installation.resolve("workloads/peak.json")).exists();
         assertLauncherPays(Files.createSymbolicLink(root.resolve("signonce"), installation.resolve("signonce")));
+        assertOnlyBenchHasTestCode(installation.resolve("signonce"));
     }
 
     @Test
@@ -84,7 +90,11 @@ class PackagingTest {
                     .filteredOn(name -> name.startsWith("signonce-"))
                     .map(name -> name.substring(0, name.lastIndexOf('-')))
                     .containsExactlyInAnyOrder(
-                            "signonce-client", "signonce-runtime", "signonce-protocol", "signonce-ed25519");
+                            "signonce-client",
+                            "signonce-rpc-client",
+                            "signonce-runtime",
+                            "signonce-protocol",
+                            "signonce-ed25519");
             assertThat(names).noneMatch(name -> name.matches("(ratis|picocli|logback|fastutil).*"));
         }
 
@@ -145,6 +155,32 @@ class PackagingTest {
     private static void installNpmPackage(Path project, Object specifier) throws Exception {
         Files.writeString(project.resolve("package.json"), "{}");
         runProcess(project, "npm", "install", "--prefer-offline", "--no-audit", specifier);
+    }
+
+    private static void assertOnlyBenchHasTestCode(Path launcher) throws Exception {
+        assertThat(listOwnClasses(launcher, "start"))
+                .contains("guarantor/GuarantorNode.class")
+                .noneMatch(name -> name.matches("(testkit|checker|bench|simulator|runtime/simulated)/.*"))
+                .noneMatch(name -> name.matches(".*(Dishonest|Faulty).*"));
+        assertThat(listOwnClasses(launcher, "bench"))
+                .contains("testkit/adversary/DishonestGuarantorMain.class", "checker/HistoryChecker.class");
+    }
+
+    /** Returns this project's entries in the jars of the class path that the JVM of {@code command} reports. */
+    private static List<String> listOwnClasses(Path launcher, String command) throws Exception {
+        String settings =
+                runProcess(root, "env", "SIGNONCE_JAVA_OPTS=-XshowSettings:properties", launcher, command, "--help");
+        List<String> names = new ArrayList<>();
+        for (MatchResult jarPath :
+                Pattern.compile("/\\S+\\.jar").matcher(settings).results().toList()) {
+            try (var jar = new JarFile(jarPath.group())) {
+                jar.stream()
+                        .map(JarEntry::getName)
+                        .filter(name -> name.startsWith("org/signonce/"))
+                        .forEach(name -> names.add(name.substring("org/signonce/".length())));
+            }
+        }
+        return names;
     }
 
     private static void assertLauncherPays(Path launcher) throws Exception {

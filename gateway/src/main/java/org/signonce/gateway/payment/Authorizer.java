@@ -26,7 +26,11 @@ public final class Authorizer {
         if (!isAuthentic(credential)) {
             return RefusalCode.UNAUTHENTICATED;
         }
-        if (!(spend.payee() instanceof Payee.Account(PublicKey payee)) || !payee.equals(credential.merchant())) {
+        boolean isMerchantPaid = switch (spend.payee()) {
+            case Payee.Account(PublicKey account) -> account.equals(credential.merchant());
+            case Payee.NewLock _ -> false;
+        };
+        if (!isMerchantPaid) {
             return RefusalCode.WRONG_PAYEE;
         }
         return credential.isMerchantWide()
@@ -43,7 +47,7 @@ public final class Authorizer {
         RefusalCode refusal = null;
         if (credential != null) {
             refusal = checkPayee(credential, spend);
-        } else if (spend.payee() instanceof Payee.Account(PublicKey payee) && !payee.equals(spend.owner())) {
+        } else if (spend.isMerchantPayment()) {
             refusal = RefusalCode.UNAUTHENTICATED;
         }
         return refusal == null && spend.amount() != request.expectedAmount() ? RefusalCode.WRONG_AMOUNT : refusal;

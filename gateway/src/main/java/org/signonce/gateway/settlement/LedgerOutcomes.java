@@ -2,8 +2,8 @@ package org.signonce.gateway.settlement;
 
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.ledger.CertificateEffect;
 import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 
@@ -82,16 +82,14 @@ final class LedgerOutcomes {
 
     private static SettlementOutcome.State getState(SpendStatus status) {
         Decision reversal = status.reversal();
-        Decision certificate = status.certificate();
         if (reversal != null) {
             return fromDecision(reversal).state();
         }
-        if (certificate == null) {
-            return SettlementOutcome.State.UNKNOWN;
-        }
-        if (certificate.outcome() == Outcome.CLAIMED) {
-            return SettlementOutcome.State.CLAIMED;
-        }
-        return status.isConfirmed() ? SettlementOutcome.State.CONFIRMED : SettlementOutcome.State.RECEIVED;
+        return switch (CertificateEffect.of(status.certificate())) {
+            case PAID -> status.isConfirmed() ? SettlementOutcome.State.CONFIRMED : SettlementOutcome.State.RECEIVED;
+            case PARTLY_PAID -> SettlementOutcome.State.CLAIMED;
+            case RETURNED, PARTLY_RETURNED -> SettlementOutcome.State.VOIDED;
+            case NONE -> SettlementOutcome.State.UNKNOWN;
+        };
     }
 }

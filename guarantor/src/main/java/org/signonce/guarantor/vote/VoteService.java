@@ -196,7 +196,7 @@ public final class VoteService {
             return shard.minLockHeight() == 0 && holdsAllLocks(spend) ? null : RefusalCode.PROOF_REQUIRED;
         }
         for (ProvenLock lock : payment.locks()) {
-            if (lock.proof().header().header().height() < shard.minLockHeight()) {
+            if (lock.proof().getCreationHeight() < shard.minLockHeight()) {
                 return RefusalCode.LOCK_EXPIRED;
             }
         }

@@ -66,7 +66,8 @@ final class VoteLoad implements AutoCloseable {
                 SignedHeader.Status.CONFIRMED,
                 network.ledgerKey);
         locks = IntStream.range(0, WALLET_COUNT)
-                .mapToObj(index -> new ProvenLock(unproven.get(index), new LockProof(tree.getPath(index), header)))
+                .mapToObj(index ->
+                        new ProvenLock(unproven.get(index), new LockProof.BatchInclusion(tree.getPath(index), header)))
                 .toList();
         environment = ProductionEnvironment.builder("load", directory).build();
         client = new GuarantorClient(environment, directory);

@@ -14,6 +14,6 @@ record Arrival(Command.SettleCertificates command, long logPosition, int index) 
 
     /** A gateway takes a spend to another key's account only from a merchant with a credential. */
     boolean hasPriority() {
-        return command.isFromAcquirer() && Settlement.isMerchantPayment(getSpend());
+        return command.isFromAcquirer() && getSpend().isMerchantPayment();
     }
 }

@@ -146,7 +146,7 @@ public final class BatchArchive {
         });
         LockProof proof = entry.createdHeight() > getConfirmedHeight()
                 ? null
-                : new LockProof(
+                : new LockProof.BatchInclusion(
                         subtree.tree().getPath(indexInPage).concat(getUpperPath(batch, pageIndex)),
                         batch.confirmedHeader());
         Lock lock = new Lock(

@@ -65,7 +65,7 @@ final class Claims {
             annotation.lockPaidAmount =
                     consumeUnspentCoins(arrival, inputLocks, Objects.requireNonNull(annotation.claim), payee, entries);
             annotation.isPriorityClaim = arrival.hasPriority();
-            long releaseHeight = Settlement.isMerchantPayment(spend) ? batch.getWindowEndHeight() : 0;
+            long releaseHeight = spend.isMerchantPayment() ? batch.getWindowEndHeight() : 0;
             creditPayee(arrival, annotation.lockPaidAmount, releaseHeight);
             long amount = annotation.getOutstandingAmount(spend);
             batch.sendToBonds(new Credit.RankedClaim(

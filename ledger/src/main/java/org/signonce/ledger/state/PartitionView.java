@@ -11,13 +11,13 @@ import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.api.ledger.CertificateEffect;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
-import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
@@ -183,9 +183,12 @@ public final class PartitionView {
                 firstLock == null ? new SpendAnnotation() : data.spends().getAnnotation(spend, firstLock);
         Decision certificate =
                 firstLock == null ? null : data.spends().findCertificateDecision(spend, firstLock, annotation);
-        Outcome outcome = certificate == null ? null : certificate.outcome();
         long paidAmount = annotation.getPaidAmount(spend, certificate);
-        long returnedAmount = outcome == Outcome.CLAIM_VOIDED ? annotation.lockPaidAmount : 0;
+        long returnedAmount = switch (CertificateEffect.of(certificate)) {
+            case RETURNED -> spend.amount();
+            case PARTLY_RETURNED -> annotation.lockPaidAmount;
+            case PAID, PARTLY_PAID, NONE -> 0;
+        };
         return new SpendDetails(
                 new SpendStatus(
                         certificate,
@@ -196,7 +199,7 @@ public final class PartitionView {
                 annotation.bondPaidAmount,
                 annotation.getOutstandingAmount(spend),
                 annotation.isPriorityClaim,
-                outcome == Outcome.RETURNED ? spend.amount() : returnedAmount,
+                returnedAmount,
                 describeRefunds(annotation),
                 certificate == null || (paidAmount == 0 && !annotation.isClaimed())
                         ? 0

@@ -153,7 +153,7 @@ final class Reversals {
 
     /** Returns the last batch of the reversal window of {@code spend}, or 0 if it has none. */
     long getWindowEndHeight(Spend spend, Decision certificate) {
-        return Settlement.isMerchantPayment(spend) ? rules.getWindowEndHeight(certificate.height()) : 0;
+        return spend.isMerchantPayment() ? rules.getWindowEndHeight(certificate.height()) : 0;
     }
 
     /** Funds the refund from the payer's reserve with {@code releaseHeight}, or makes it a debt if that is released. */

@@ -46,14 +46,6 @@ final class Settlement {
         this.commandReader = commandReader;
     }
 
-    /** Returns whether {@code spend} pays a merchant: an account other than its owner's. */
-    static boolean isMerchantPayment(Spend spend) {
-        return switch (spend.payee()) {
-            case Payee.Account(PublicKey account) -> !account.equals(spend.owner());
-            case Payee.NewLock _ -> false;
-        };
-    }
-
     long getCertificateCount() {
         return certificateCount;
     }
@@ -144,7 +136,7 @@ final class Settlement {
             case Payee.Account(PublicKey account) -> {
                 var payment = new StoredMovement.Payment(
                         spend.amount(), arrival.logPosition(), arrival.index(), /* isClaimed= */ false);
-                batch.creditAccount(account, payment, isMerchantPayment(spend) ? batch.getWindowEndHeight() : 0);
+                batch.creditAccount(account, payment, spend.isMerchantPayment() ? batch.getWindowEndHeight() : 0);
                 yield Outcome.SETTLED;
             }
             case Payee.NewLock _ -> createPayeeLock(spend);

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.CertificateEffect;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteReader;
@@ -75,13 +76,11 @@ final class SpendAnnotation implements Encodable {
 
     /** Returns what the payee has received, given the decision on the spend's {@code certificate}. */
     long getPaidAmount(Spend spend, @Nullable Decision certificate) {
-        if (certificate == null) {
-            return 0;
-        }
-        if (isClaimed()) {
-            return lockPaidAmount + bondPaidAmount;
-        }
-        return certificate.outcome().isPaidInFull() ? spend.amount() : 0;
+        return switch (CertificateEffect.of(certificate)) {
+            case PAID -> spend.amount();
+            case PARTLY_PAID -> lockPaidAmount + bondPaidAmount;
+            case RETURNED, PARTLY_RETURNED, NONE -> 0;
+        };
     }
 
     /** Returns the part of a claim that is neither paid nor cancelled. */

@@ -83,7 +83,8 @@ public final class PaymentFactory {
                 new BatchHeader(height, parameters.getBatchTimeMillis(height), Hash.ZERO, tree.getRoot(), Hash.ZERO);
         SignedHeader signedHeader =
                 SignedHeader.sign(parameters.networkId(), header, SignedHeader.Status.CONFIRMED, ledgerKey);
-        return new OwnedLock(ownerKey, lockId, new ProvenLock(lock, new LockProof(tree.getPath(0), signedHeader)));
+        return new OwnedLock(
+                ownerKey, lockId, new ProvenLock(lock, new LockProof.BatchInclusion(tree.getPath(0), signedHeader)));
     }
 
     /** Creates a payment with a new payment ID, so two calls with equal arguments return conflicting payments. */

@@ -121,13 +121,14 @@ final class InvalidSpendScenario extends PeriodicScenario {
             Lock lock =
                     new Lock(genuine.lock().terms(), genuine.lock().amount(), Hash.createRandom(attacker.getRandom()));
             MerkleTree tree = MerkleTree.build(networkId, List.of(lock.computeId(networkId)));
-            SignedHeader signed = genuine.proof().header();
+            SignedHeader signed = ((LockProof.BatchInclusion) genuine.proof()).header();
             BatchHeader header = signed.header();
             var forged = new BatchHeader(
                     header.height(), header.timeMillis(), header.previousHash(), tree.getRoot(), header.contentRoot());
             return new ProvenLock(
                     lock,
-                    new LockProof(tree.getPath(0), new SignedHeader(forged, signed.status(), signed.signature())));
+                    new LockProof.BatchInclusion(
+                            tree.getPath(0), new SignedHeader(forged, signed.status(), signed.signature())));
         }
 
         private void sendEverywhere(Flaw flaw, Coins coins) throws InterruptedException {

@@ -60,7 +60,8 @@ public final class FundedLocks {
         Hash fundingId = Hash.fromBytes(identifiers, lockIndex * BYTES_PER_LOCK + Hash.BYTES);
         Page page = pages.get(pageIndexes[lockIndex]);
         MerklePath path = page.tree().getPath(leafIndexes[lockIndex]).concat(page.upperPath());
-        return new ProvenLock(new Lock(order.terms(), order.amount(), fundingId), new LockProof(path, page.header()));
+        return new ProvenLock(
+                new Lock(order.terms(), order.amount(), fundingId), new LockProof.BatchInclusion(path, page.header()));
     }
 
     void setLock(int lockIndex, Lock lock) {

@@ -29,7 +29,7 @@ public record VoteRequest(long routingVersion, List<Payment> payments) implement
     public static final int MAX_PAYMENTS = 512;
 
     /** Stands for a proof that is not sent. Its header is not confirmed, so it never passes verification. */
-    private static final LockProof OMITTED_PROOF = new LockProof(
+    private static final LockProof OMITTED_PROOF = new LockProof.BatchInclusion(
             MerkleTree.buildAbove(new NetworkId(Hash.ZERO), List.of(Hash.ZERO)).getPath(0),
             new SignedHeader(
                     new BatchHeader(0, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO),

@@ -35,7 +35,7 @@ public record LockIdPage(int pageCount, List<Hash> lockIds, MerklePath upperPath
     }
 
     public LockProof createProof(MerkleTree pageTree, int leafIndex) {
-        return new LockProof(pageTree.getPath(leafIndex).concat(upperPath), header);
+        return new LockProof.BatchInclusion(pageTree.getPath(leafIndex).concat(upperPath), header);
     }
 
     @Override

@@ -102,14 +102,13 @@ public enum Outcome implements Encodable {
         return id >= FIRST_REFUSAL_ID;
     }
 
-    /** Returns whether a certificate with this outcome has paid its whole amount from its locks to its payee. */
-    public boolean isPaidInFull() {
+    public CertificateEffect getCertificateEffect() {
         return switch (this) {
-            case SETTLED, SETTLED_TO_ACCOUNT -> true;
+            case SETTLED, SETTLED_TO_ACCOUNT -> CertificateEffect.PAID;
+            case RETURNED -> CertificateEffect.RETURNED;
+            case CLAIMED -> CertificateEffect.PARTLY_PAID;
+            case CLAIM_VOIDED -> CertificateEffect.PARTLY_RETURNED;
             case APPLIED,
-                    RETURNED,
-                    CLAIMED,
-                    CLAIM_VOIDED,
                     VOIDED,
                     REFUND_DUE,
                     LOCK_RECLAIMED,
@@ -130,7 +129,7 @@ public enum Outcome implements Encodable {
                     IRREVERSIBLE,
                     BOND_FROZEN,
                     INVALID_EVIDENCE,
-                    REFUND_ID_REUSED -> false;
+                    REFUND_ID_REUSED -> CertificateEffect.NONE;
         };
     }
 

@@ -51,17 +51,15 @@ public record SpendDetails(
 
     /** Converts the answer of a ledger that does not track payment of refunds and claims, so both count as owed. */
     public static SpendDetails fromStatus(Spend spend, SpendStatus status) {
-        Outcome outcome =
-                status.certificate() == null ? null : status.certificate().outcome();
-        return new SpendDetails(
-                status,
-                outcome != null && outcome.isPaidInFull() ? spend.amount() : 0,
-                0,
-                outcome == Outcome.CLAIMED && status.reversal() == null ? spend.amount() : 0,
-                false,
-                outcome == Outcome.RETURNED ? spend.amount() : 0,
-                new Refunds(0, 0, status.refundedAmount()),
-                0);
+        var refunds = new Refunds(0, 0, status.refundedAmount());
+        long amount = spend.amount();
+        return switch (CertificateEffect.of(status.certificate())) {
+            case PAID -> new SpendDetails(status, amount, 0, 0, false, 0, refunds, 0);
+            case PARTLY_PAID ->
+                new SpendDetails(status, 0, 0, status.reversal() == null ? amount : 0, false, 0, refunds, 0);
+            case RETURNED -> new SpendDetails(status, 0, 0, 0, false, amount, refunds, 0);
+            case PARTLY_RETURNED, NONE -> new SpendDetails(status, 0, 0, 0, false, 0, refunds, 0);
+        };
     }
 
     public static SpendDetails readFrom(ByteReader reader) {

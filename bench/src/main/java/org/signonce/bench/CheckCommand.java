@@ -1,4 +1,4 @@
-package org.signonce.cli.bench;
+package org.signonce.bench;
 
 import java.io.IOException;
 import java.nio.file.Path;

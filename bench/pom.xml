@@ -1,0 +1,53 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.signonce</groupId>
+    <artifactId>signonce-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>signonce-bench</artifactId>
+  <description>The bench and check commands.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.signonce</groupId>
+      <artifactId>signonce-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.signonce</groupId>
+      <artifactId>signonce-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+  <properties>
+    <!-- The launcher adds this directory to the class path of these two commands only. -->
+    <library.directory>${project.basedir}/../cli/target/lib/bench</library.directory>
+  </properties>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${library.directory}</outputDirectory>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>signonce-testkit,signonce-checker,HdrHistogram</includeArtifactIds>
+              <outputDirectory>${library.directory}</outputDirectory>
+              <overWriteIfNewer>true</overWriteIfNewer>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
