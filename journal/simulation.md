@@ -54,8 +54,8 @@ Three mistakes of the simulation:
   that record with an unacknowledged, conflicting one, so its refusal named no spend. That is the specified behavior. The monitor
   now accepts an unnamed conflict if that operator was really asked for a conflicting spend.
 - Seed 711 missed the deadline of a failed tap behind about 600 bundles from an outage. With the scenario's backlog limit of 2 kB the
-  ledger takes 40 bundles a second, and it took them at that rate throughout. The deadline excludes such a backlog, so it now starts
-  once the ledger has stopped refusing certificates, which must happen within 40 s. The run also shows a weakness of the servers: gateways
+  ledger takes 40 bundles a second, and it took them at that rate throughout. The promised deadline excludes such a backlog, so the check now waits
+  while the ledger refuses certificates, for at most 30 s. The run also shows a weakness of the servers: gateways
   sent about 50 refused submissions per accepted one, and left reversals one or two receipts a second.
 
 Four of the eleven mutants in `RuleMutationTest` only falsify the ledger's answers, because a decorator cannot change what the

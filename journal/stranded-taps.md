@@ -47,3 +47,10 @@ The probe cannot exclude this, because it is a check before an act. A split of f
 colluder. The wallet now reads the ledger and probes before each attempt of S, which narrows the race to one request. It does not
 close it. That needs a ledger rule which adds up the votes for a voided spend and for a spend to the owner, since both return
 the coins. Until then the result is a delay and not a loss.
+
+After that change, 150 such seeds had 55,728 failed taps, and none of an intact wallet was stranded.
+
+A second case came from seed 1 of the ordinary scenario, at 5-of-7 with honest operators. A wallet's transfer of 56 had four votes when
+the wallet lost its disk. Only the wallet had the spend's bytes, and guarantors keep only its ID. So nobody can complete it, and three
+clear operators cannot certify another spend. The restored wallet shows the coins as held by operators until the fallback time. A tap
+does not have this problem, because its terminal keeps the bytes. The audit allows this case for a wallet whose disk may be lost.

@@ -131,7 +131,8 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
                 spend -> !ledger.isDecided(spend) || scenario.operators().colluderCount() > 0;
         return spends.stream()
                 .filter(spend -> !ledger.isDecided(spend))
-                .filter(spend -> spends.stream().filter(canSplitVotes).anyMatch(spend::conflictsWith))
+                .filter(spend -> shopper.mayLoseSpend(spend)
+                        || spends.stream().filter(canSplitVotes).anyMatch(spend::conflictsWith))
                 .mapToLong(Spend::amount)
                 .sum();
     }

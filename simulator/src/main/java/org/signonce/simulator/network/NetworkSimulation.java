@@ -166,9 +166,6 @@ public final class NetworkSimulation {
 
     private void checkRecovery() {
         testbed.awaitMatch(RECOVERY_TIMEOUT, servers::describeUnreadyNodes);
-        testbed.awaitMatch(
-                RECOVERY_TIMEOUT,
-                () -> receipts.isOverloaded() ? "liveness: the ledger's backlog does not drain" : null);
         returns.recordRecovery();
         awaitIdleTerminals();
         returns.awaitDeadlines();

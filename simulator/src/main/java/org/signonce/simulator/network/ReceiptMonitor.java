@@ -29,7 +29,7 @@ import org.signonce.runtime.simulated.Message;
 final class ReceiptMonitor {
     private static final Set<Outcome> SPENDING_OUTCOMES =
             Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
-    private static final Duration OVERLOAD_MEMORY = Duration.ofMillis(100);
+    private static final Duration OVERLOAD_MEMORY = Duration.ofMillis(2 * NetworkScenario.BATCH_INTERVAL_MILLIS);
 
     /** The decision on a certificate, and the time of its first receipt. */
     record DecidedSpend(Spend spend, Decision decision, long timeNanos) {}
@@ -75,7 +75,7 @@ final class ReceiptMonitor {
         return sealedHeight;
     }
 
-    /** Returns whether the ledger has just refused a gateway's certificates for overload. */
+    /** Returns whether the ledger has refused a gateway's certificates for overload within the last two batches. */
     boolean isOverloaded() {
         return testbed.simulation.getNowNanos() < overloadEndNanos;
     }

@@ -12,6 +12,8 @@ import org.signonce.client.wallet.Futures;
 import org.signonce.client.wallet.WalletAgent;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
@@ -57,6 +59,15 @@ final class Shopper {
         return usage == Usage.INTACT
                 && operators.getQuorumOverlap() >= NetworkScenario.SAFE_QUORUM_OVERLAP
                 && operators.hasHonestQuorum(0);
+    }
+
+    /** Returns whether only a disk that may be lost holds the bytes of {@code spend}, as for a pending transfer. */
+    boolean mayLoseSpend(Spend spend) {
+        return usage == Usage.RESTORED
+                && switch (spend.payee()) {
+                    case Payee.NewLock _ -> true;
+                    case Payee.Account _ -> false;
+                };
     }
 
     /** Returns the balance that each device shows. */
