@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Checks the relative links of the README and of the pages under {@code docs}. */
+/** Checks the relative links of the top-level pages and of those under {@code docs}. */
 class DocumentationLinksTest {
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?![a-z]+:)([^)\\s]+)\\)");
     private static final Pattern HEADING = Pattern.compile("^#+ (.+)$", Pattern.MULTILINE);
@@ -24,7 +24,8 @@ class DocumentationLinksTest {
     static List<Path> listPages() throws IOException {
         try (Stream<Path> files = Files.walk(Path.of("..", "docs"))) {
             return Stream.concat(
-                            Stream.of(Path.of("..", "README.md")),
+                            Stream.of("README.md", "CHANGELOG.md", "CONTRIBUTING.md", "SECURITY.md")
+                                    .map(name -> Path.of("..", name)),
                             files.filter(file -> file.toString().endsWith(".md"))
                                     .sorted())
                     .toList();
