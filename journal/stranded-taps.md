@@ -48,7 +48,7 @@ colluder. The wallet now reads the ledger and probes before each attempt of S, w
 close it. That needs a ledger rule which adds up the votes for a voided spend and for a spend to the owner, since both return
 the coins. Until then the result is a delay and not a loss.
 
-After that change, 150 such seeds had 55,728 failed taps, and none of an intact wallet was stranded.
+After that change, 400 such seeds had 144,352 failed taps, and none of an intact wallet was stranded.
 
 A second case came from seed 1 of the ordinary scenario, at 5-of-7 with honest operators. A wallet's transfer of 56 had four votes when
 the wallet lost its disk. Only the wallet had the spend's bytes, and guarantors keep only its ID. So nobody can complete it, and three

@@ -52,7 +52,7 @@ final class SpendHistory {
                     decision,
                     logPosition,
                     (int) (indexAndMask & ((1 << BUNDLE_INDEX_BITS) - 1)),
-                    (int) (indexAndMask >>> BUNDLE_INDEX_BITS));
+                    Math.toIntExact(indexAndMask >>> BUNDLE_INDEX_BITS));
         }
 
         long end() {
