@@ -41,3 +41,22 @@ elsewhere, so the wallet generates its key and refuses a key file without its st
 **Installing from git.** `npm install 'git+URL#HEAD::path:sdk/typescript'` failed with npm 11.19: it reads the manifest from the
 subdirectory, then drops the path from the resolved URL and looks for `package.json` at the root. The repository therefore has
 a small root manifest that points into the SDK, and a unit test keeps its version and dependencies equal to the SDK's.
+
+## Measured speed
+
+One Node.js 20 process on a 32-core AMD EPYC that other jobs were using (load average 15), against a local 3-of-5 cluster
+of one node per operator. After `npm ci`, run `node target/test/benchmark.js CLUSTER_DIRECTORY TERMINAL_API_KEY_FILE`.
+
+| Operation | Median, ms | p99, ms |
+|---|---|---|
+| Sign | 0.07 | 0.16 |
+| Verify a valid signature | 0.19 | 0.31 |
+| Verify an invalid signature | 3.0 | 4.0 |
+| Decode and verify a payment | 0.62 | 2.3 |
+| Decode and verify a certificate of 3 votes | 0.84 | 2.5 |
+| Decode and verify evidence | 0.62 | 2.0 |
+| `wallet.pay`, with its fsync | 1.0 | 2.5 |
+| Whole tap, one at a time | 8.3 | 11 |
+| Whole tap, 64 at a time (1,160 taps/s) | 55 | 72 |
+
+These figures do not include the fsync of `state.seal`, about 0.5 ms: one per `wallet.pay` and two per `submit`.
