@@ -196,7 +196,7 @@ paths:
                       claim_count: {type: integer, format: int64}
                       claimed_amount: {type: integer, format: int64, description: What the shoppers' locks did not pay.}
                       bond_paid_amount: {type: integer, format: int64, description: What bonds have paid of that.}
-                      outstanding_amount: {type: integer, format: int64, description: What is neither paid nor cancelled by a reversal.}
+                      outstanding_amount: {type: integer, format: int64, description: What is neither paid nor canceled by a reversal.}
                   reversal_key_registered: {type: boolean, description: Whether the account's reversal key is this acquirer's.}
                   sealed_height: {type: integer, format: int64}
                   confirmed_height: {type: integer, format: int64}

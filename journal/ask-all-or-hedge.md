@@ -53,7 +53,7 @@ run each. Every run had success 1.0 and no violation. The slow operator answers 
 
 Two bad operators delay nothing in either mode: the differences are within the noise between runs (a healthy run at
 7b2945d had a p99 of 39 ms). The faults lasted from the start, so the runs do not show the first rounds after a fault;
-`OperatorBehaviourTest` bounds those. With two operators out, every stall of the other three is a delay in both modes.
+`OperatorBehaviorTest` bounds those. With two operators out, every stall of the other three is a delay in both modes.
 
 Hedging is the default: it saves 17 to 29% of all CPU, and its p99 is at most 9 ms higher. Ask all where capacity is ample
 and the tail matters most.

@@ -1,6 +1,6 @@
 # Attacks and the audit
 
-The promises are listed in docs/guarantees.md. They were checked in two ways by someone who wrote no server code: by
+The promises are listed in docs/guarantees.md. They were checked in two ways: by
 reading the servers, and by recording clients under faults and giving the record to the history checker.
 
 ## Can the check fail?
@@ -49,7 +49,7 @@ or an unsettled payment.
 | `races` | 6ff9d82 | 1.0 | 66,044 races; p50 25 ms, p99 55 ms |
 | `races` without its `cheating` section | 6ff9d82 | 0.994 | p50 18 ms; p99 26 to 48 ms per 10 s, and one stall that raised the total to 101 ms |
 | `chaos` | 6ff9d82 | 0.795 | The machine was frozen for 20 s. Apart from that, a paused gateway together with a slow disk cost 3 s of traffic, refused as overloaded. |
-| `overload` at 40,000/s | 6ff9d82 | 0.089 | Just after that freeze. Goodput fell to 727/s, and success was 0.62 at 20,000/s afterwards; 67,283 failed taps were still stranded at the end. |
+| `overload` at 40,000/s | 6ff9d82 | 0.089 | Just after that freeze. Goodput fell to 727/s, and success was 0.62 at 20,000/s afterward; 67,283 failed taps were still stranded at the end. |
 | `equivocation` | 6ff9d82 | 1.0 | 2,401 double certificates; evidence within 348 ms |
 
 ## Runs on a machine of their own
@@ -97,7 +97,7 @@ honest taps stayed stranded.
 # The second audit
 
 Its scope was what the first had skimmed or left out: the guarantor, the watchtower, the log and snapshot code, the HTTP
-API, the console and the TypeScript SDK. The auditor wrote none of that code. The audit against the libraries' sources is
+API, the console and the TypeScript SDK. The audit against the libraries' sources is
 in [library-audit.md](library-audit.md).
 
 ## Can each promise's test fail?
@@ -114,7 +114,7 @@ test (`VotePreconditionTest`, `AcceptancePreconditionTest`, `WatchtowerNodeTest`
 | Watchtower | Evidence is durable before it is published |
 
 The conservation check of a batch had no test either. The checker depends on no other module. Two of its 32 violation
-codes had no test, and it counted repeated evidence towards the feed's limit, which could have excused missing evidence.
+codes had no test, and it counted repeated evidence toward the feed's limit, which could have excused missing evidence.
 
 ## Found by reading
 
@@ -145,13 +145,13 @@ timeouts are now drawn independently, and it does.
 
 When the checker began to fail runs with stranded taps, this test failed: the process had been killed between the wallet's
 signature and the terminal's intent. Nobody reverses such a tap, and the TypeScript wallet, unlike the Java one, did not
-spend the range to itself. Its manual listed that as a limit, but the design requires it, so `synchronize` now does. The
+spend the range to itself. Its manual listed that as a limit, but a failed tap must cost nothing, so `synchronize` now does. The
 checker knows no honest wallet that signs a range twice. So the test's script checks the return of those ranges itself,
 and always adds one tap that no terminal receives.
 
 The HTTP, TypeScript, console, packaging, guide and quick-start tests passed pinned to two shared cores at 209d24f.
 
-## Review of the speed work
+## The changes for speed
 
 Every change to code, tests and workloads from ebfab54 to aa0b4e1 was read: the bucket-method batch verifier and its point
 hints, the lock table's append path and block pool, forgetting guided by the ledger, grouped ledger commands, admission,

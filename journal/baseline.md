@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `d6bb095`, tag `baseline`: the whole payment path on separate processes with TLS and fsync. It has one member per shard, no
+Commit `d6bb095`: the whole payment path on separate processes with TLS and fsync. It has one member per shard, no
 ledger mirror and no outbox replication, asks all five guarantors, and verifies each signature singly with Corretto.
 
 `./signonce bench --workload workloads/peak.json --rate RATE --duration 30 --output json`, on an otherwise idle 32-core AMD EPYC VM

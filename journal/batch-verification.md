@@ -85,5 +85,16 @@ A process without that compiler or without the incubator module stays on Corrett
 A batch can check only the cofactored equation, so that is the rule everywhere. A single signature goes to Corretto, whose
 cofactorless rule accepts a subset; what Corretto rejects goes to BouncyCastle, which is cofactored. The batch code only ever
 proves signatures valid, and everything else takes the single path. `SignatureRuleTest` compares all three on mixed-order,
-small-order, non-canonical and off-curve points and on every single-bit corruption. An invalid signature now costs about three
-verifications instead of one.
+small-order, non-canonical and off-curve points and on every single-bit corruption.
+
+## The cost of invalid signatures
+
+An invalid signature costs about three single verifications, and it also fails the equation of its whole batch, which is then halved
+and checked again. At commit 9f6e65e, in a batch of 256:
+
+| Invalid signatures | 0 | 1 | 13 | 48 |
+|---|---|---|---|---|
+| Microseconds per signature of the batch | 11 | 27 | 86 | 152 |
+
+So 5% of forgeries make a batch about twice as slow as single verification. Anonymous callers share a guarantor's batches, and can
+impose that cost on honest payments.

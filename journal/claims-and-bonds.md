@@ -14,7 +14,7 @@ A certificate with a reclaimed lock and no overlap is still refused whole. Nobod
 
 ## Rank
 
-The design asks for claims that an acquirer *signed* as accepted. The ledger instead logs that a bundle came over a TLS connection of an organization that runs gateways. This needs no new key, and covers
+One option is to rank first the claims that an acquirer *signed* as accepted. The ledger instead logs that a bundle came over a TLS connection of an organization that runs gateways. This needs no new key, and covers
 released gateways and their stored outboxes. The cost is that an auditor sees the rank in the export but cannot verify it. A later submission by a gateway promotes a claim; otherwise the cheater would submit its victims' certificates first.
 
 Claims of the first release join the first rank. Their gateways already have receipts and would never promote them.

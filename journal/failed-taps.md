@@ -14,8 +14,8 @@ Each was reproduced alone in virtual time, by a test that fails on ebfab54 and p
 |---|---|---|---|
 | A guarantor forgot the ID of an unsettled spend after 60 s and 16 later spends, and then refused it as a conflict | `FailedTapTest` | 0 of 1 returned | 1 |
 | It closed the lowest gaps beyond 32. Every tap that an operator was not asked for leaves it a gap | `FailedTapTest` | 32 of 40 | 40 |
-| One outbox entry was one round, and the window grew only below a fixed 100 ms | `ReversalTest`, 2,000 entries and a quorum 400 ms away | 148 in 10 s | All |
-| Contested spends backed off up to 256 s and were given up after 9 min | `ReversalTest`, two lying operators and one down for 10 min | 0 of 50 | All, within two batches |
+| One outbox entry was one round, and the window grew only below a fixed 100 ms | `GatewayReversalTest`, 2,000 entries and a quorum 400 ms away | 148 in 10 s | All |
+| Contested spends backed off up to 256 s and were given up after 9 min | `GatewayReversalTest`, two lying operators and one down for 10 min | 0 of 50 | All, within two batches |
 
 Three more came from reading the code. The first two have tests, which were not run on the old code:
 
@@ -61,13 +61,13 @@ Closing a gap changes the totals against which a copy is verified, so sealed sha
 
 | Design | Result |
 |---|---|
-| Four rounds of 256, and one under congestion | Goodput in the gateway's `OverloadTest` fell from over 1,440 to 74: a constant does not scale with capacity. Never committed |
+| Four rounds of 256, and one under congestion | Goodput in `GatewayOverloadTest` fell from over 1,440 to 74: a constant does not scale with capacity. Never committed |
 | A window that follows the queueing delay, and 1/16 of the payments in flight under congestion | 1,410, just below 90% of capacity |
 | The same with 1/32 (b899e73) | Passes. But slow payments counted as congestion: beside payments over a 400 ms quorum, 48 of 2,000 returned in 12 s |
 | **Cap only while payments are refused; while they are slow, cap for 0.6 s in every 2 s** (12e7adc) | All 2,000. The pauses keep the window's own queue out of its base latency |
 
 Retries do not back off. One entry probes, and its success releases the rest, so recovery does not depend on the outage's length.
-The first version kept contested spends for an hour whatever the space. A review showed that races beside a dead operator would
+The first version kept contested spends for an hour whatever the space. But races beside a dead operator would
 fill the outbox in 24 minutes, so they are also given up while it is half full.
 
 ## The deadline in the checker

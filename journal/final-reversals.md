@@ -37,6 +37,6 @@ store an intent, and refusing them would charge shoppers for failed taps.
 
 ## Departure
 
-`CHANGES.md` suggests that a reversal on two of three gateways intersects each acceptance's write. That would need a new answer to
+Another option is to write a reversal to two of three gateways, so that it intersects each acceptance's write. That would need a new answer to
 every replication, and it covers one group only. The marks cover all groups. In the group, reversals spread without any wait, as a
 fallback for guarantors that cannot mark.

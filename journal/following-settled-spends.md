@@ -42,7 +42,7 @@ sent again, and the cursor waits for all earlier writes. 5,000 seeds then passed
 
 ## Departure: a vote can wait
 
-The recommended design lets no vote wait for the ledger. But two operators that return from an outage would then vote for
+The simplest design lets no vote wait for the ledger. But two operators that return from an outage would then vote for
 coins that settled minutes ago, which breaks the rule itself. So a shard that has not *polled* for 4 s refuses until it has
 caught up, for at most 5 s. Tying this to staleness instead would be dangerous: a slow ledger, or the long first catch-up after
 an upgrade, would stop all operators at once. A failed poll ends the wait, and a ledger outage never starts one.

@@ -1,7 +1,7 @@
 # Real machines, up to full scale
 
 All machines were cloud VMs with AMD EPYC processors and 4 GiB per core. Their traffic passes through user-space tunnels
-that run on the same cores, and `verify_us` was 36 to 58. docs/full-scale.md has the final figures.
+that run on the same cores, and `verify_us` was 36 to 58. [The measurements of the first release](measurements-of-the-first-release.md#on-real-machines) have the final figures.
 
 ## One-core machines: a message costs more than a signature
 
@@ -36,7 +36,7 @@ violation, but its success ratio was only about 0.99 between faults, with a medi
 2. The terminal hedges after 100 ms, from a budget of 10% of its taps. Ordinary taps used up that budget, and gateways
    accepted about 20% more requests than there were taps.
 
-The full run changed four things at once, so their separate gains are not known: `target_latency_millis` 150,
+The full run changed four things at once, so their separate gains are not known: a latency target of 150 ms for admission,
 `min_payments_in_flight` 2,048, a terminal hedge delay of 150 ms, and two cores per guarantor. Whether one-core guarantors
 suffice with the first three was not measured.
 
@@ -113,7 +113,7 @@ The second row gives the range over the load generators' 10 s intervals. Its clu
 
 ## The full run
 
-There was one attempt, at aa0b4e1, and docs/full-scale.md has its figures. It reached a p99 of 73 ms at 120,300/s and 88 ms at
+There was one attempt, at aa0b4e1, and [the measurements of the first release](measurements-of-the-first-release.md#on-real-machines) have its figures. It reached a p99 of 73 ms at 120,300/s and 88 ms at
 240,600/s. 186 of 72 million and 1,551 of 144 million attempts missed 300 ms.
 
 Gateway groups were placed in one site each. Spread groups had a p99 of 81 to 95 ms with one committee, but 136 ms in the rehearsal

@@ -38,7 +38,7 @@ terminal reverses it like any other failure.
 
 A reversed spend that met a race and a dead operator may stay undecidable for long. In one log it would
 keep every later certificate on disk. It lives in a second outbox, and each attempt that changes something rewrites the
-remainder at the tail. The first version retried such a spend until its lock expired. A review showed that races during
+remainder at the tail. The first version retried such a spend until its lock expired. But races during
 one operator's outage would then fill that outbox and block every honest reversal, so it is given up after nine minutes.
 
 ## Evidence

@@ -6,7 +6,7 @@ At three times capacity, goodput must stay above 90% of capacity. The bottleneck
 disk, so a fixed limit cannot be right. And a refusal is not free: the terminal must reverse the tap, and the gateway
 then completes the spend, which together cost more than the payment.
 
-The figures are from `OverloadTest`, in virtual time: guarantors that vote for 500 payments/s, and 1,500/s offered for
+The figures are from `GatewayOverloadTest`, in virtual time: guarantors that vote for 500 payments/s, and 1,500/s offered for
 8 s, so at most 4,000 can be accepted.
 
 ## What was tried
@@ -78,7 +78,7 @@ that ignore it, holds in simulation and did **not** hold on real processes at 15
 With this throttle, `workloads/chaos.json` at 5,200/s had a success ratio of 0.99999 (one run, 41 faults). Its warm-up,
 which is not measured, had about 13,600 refusals for overload.
 
-`OverloadTest` now runs at a capacity of 200/s, to be quick.
+`GatewayOverloadTest` now runs at a capacity of 200/s, to be quick.
 
 ## Refusing only what would miss its deadline
 

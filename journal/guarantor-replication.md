@@ -10,11 +10,11 @@ and a planned move of a million locks may pause it for 200 ms.
 - **Every start is a reconfiguration.** Genesis shards have no members, and `init` writes an empty log. A first start, a restart
   and an empty disk therefore run the code that a failover runs, and the unreplicated baseline was the same code with one
   member.
-- **New members pull and check.** The first idea was a driver that reads and pushes, as the design describes it. Having the
+- **New members pull and check.** The first idea was a driver that reads and pushes. Having the
   new member pull lets it refuse an install for which it lacks a complete read, so a stale or wrong driver cannot skip a step,
   and the records cross the network once.
 - **Each new member has its own source.** Every sealed member holds every record that got a vote, so a survivor is its own
-  source and copies nothing. The design's model check read one source for all members. The simulation covers this variant;
+  source and copies nothing. The model check of the original procedure read one source for all members. The simulation covers this variant;
   no model check does.
 - **The epoch is the map's version plus one**, not the parents' epoch plus one. Two attempts with different parents then never
   share an epoch.

@@ -48,7 +48,7 @@ These are the first round's. The last section has what changed since.
   touches only its range, and totals for verifying a copy are kept for each segment.
 - **128 bits of the lock ID.** Two locks with equal keys share records, which only refuses more. Spend IDs stay whole: a
   truncated one would let an owner search for two conflicting spends that look like a retry.
-- **A cap of 4,096 exact records.** The design keeps all spends of the last 60 s. For a wallet with a tenth of the peak that
+- **A cap of 4,096 exact records.** The first plan kept all spends of the last 60 s. For a wallet with a tenth of the peak that
   is 720,000 records, or 27 MB in one lock, which fits in no message and no seal pause. The cap only forgets earlier, so it
   is safe; at that rate it still covers 250 ms. It also stranded failed taps; failed-taps.md describes its replacement.
 

@@ -18,10 +18,10 @@ Roofline per transfer: one signature verification, about 600 bytes hashed, three
 
 `LedgerBenchmark` runs one partition and its mirror in one JVM, with TLS and fsync:
 
-    mvn -q -pl ledger -am test-compile dependency:build-classpath -Dmdep.outputFile=/tmp/classpath -DexcludeGroupIds=org.signonce
+    mvn -q -pl ledger -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath -DexcludeGroupIds=org.signonce
     java --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector -XX:MaxGCPauseMillis=20 -Xmx16g \
-      -cp "$(ls -d {protocol,runtime,client,ledger}/target/*classes | tr '\n' :)$(cat /tmp/classpath)" \
-      org.signonce.ledger.LedgerBenchmark /tmp/ledger-run 10000000 60000 120 10
+      -cp "$(ls -d {ed25519,protocol,runtime,rpc-client,ledger}/target/*classes | tr '\n' :)$(cat ledger/target/classpath)" \
+      org.signonce.ledger.LedgerBenchmark ledger/target/run 10000000 60000 120 10
 
 All figures are single runs on a shared 32-core machine with a load average of 30 to 130, so they are pessimistic and
 noisy. CPU excludes the garbage collector and the compiler. With 10 million locks, 60,000 transfers/s, bundles of 256, 10%

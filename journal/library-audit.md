@@ -3,16 +3,16 @@
 ## Problem and method
 
 The fault tests exercise the libraries only along the paths that the faults happen to take, and the simulator replaces
-Ratis, Netty and the file system altogether. So a model that wrote none of the code listed what the code assumes of each
-library and read the library for the answer. Each defect got a failing test before its fix, unless its row says otherwise.
+Ratis, Netty and the file system altogether. So each assumption that the code makes about a
+library was listed and compared with that library's source. Each defect got a failing test before its fix, unless its row says otherwise.
 
 | Library | What was read |
 |---|---|
 | Ratis 3.3.1, Jackson databind 2.23.0, Corretto 2.5.0, Netty 4.2.21 `transport` and `codec-http` | The source jars of these versions |
 | JDK 25 | Its `src.zip` |
-| Netty 4.2.21 `handler` | No source jar was available: the bytecode of this version, and behaviour tests |
+| Netty 4.2.21 `handler` | No source jar was available: the bytecode of this version, and behavior tests |
 | BouncyCastle 1.87 | No source jar was available: `Ed25519` of another recent version, and the edge-case vectors on 1.87 |
-| AWS-LC and BoringSSL (native), the JDK's native file calls, Linux | Not read. Verdicts rest on tests or on documented behaviour |
+| AWS-LC and BoringSSL (native), the JDK's native file calls, Linux | Not read. Verdicts rest on tests or on documented behavior |
 
 ## Defects
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The demo and the tests start up to 29 JVMs, also on 2 cores, several clusters may start at once, and nothing may be left
-running afterwards.
+running afterward.
 
 ## Start-up
 

@@ -40,7 +40,7 @@ proves nothing. Each record therefore names the start of its commit, and only a 
 
 The first version only called fsync on the recovered tail. That is wrong after a failed fsync, because Linux keeps the
 pages readable and marks them clean: the restarted node would acknowledge records that no fsync ever writes. Recovery now
-rewrites the last commit, and the simulated disk models this behaviour.
+rewrites the last commit, and the simulated disk models this behavior.
 
 ## What one message costs
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The protocol pages claimed to be enough to write a client, and only the Java code that they describe had tested that. The
-TypeScript SDK was written without reading the Java protocol, client or server code.
+TypeScript SDK was built from the pages, and shares no code with the Java one.
 
 ## What the pages lacked
 
@@ -13,8 +13,8 @@ first run. The gaps were in what surrounds the bytes. All are now filled.
 | Gap | How it was answered |
 |---|---|
 | The index promised `network.json` in the transport page, which had no such section | Read from a running cluster |
-| Three pages referred to "the routing", and none defined it | Asked the protocol's author. A guess from "contiguous ranges" turned out to be the same formula |
-| No encoding of the invoice, so wallets and terminals of two SDKs could not meet | Asked |
+| Three pages referred to "the routing", and none defined it | The formula was added. A guess from "contiguous ranges" turned out to be the same formula |
+| No encoding of the invoice, so wallets and terminals of two SDKs could not meet | The encoding was added |
 | Which partition takes an issue, a funding or a reclaim | Experiment with three partitions |
 | The steps from funding to a proof, a sensible fallback time, and whether an early reclaim freezes the lock | Experiment, and the Java SDK's manual |
 | The `PaymentId` of a spend that no terminal asked for | Experiment: terminal 0 with a random nonce is accepted |

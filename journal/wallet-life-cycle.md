@@ -31,7 +31,7 @@ The first design had a flag for restored wallets. Now every lock that the wallet
 its guarantors have reported its offset. A restore, an incoming transfer and a lost log all take this one path, at the cost of
 n calls per incoming transfer.
 
-## Mistakes found in review
+## Mistakes
 
 - A pending transfer whose coins another spend had taken was never removed, so it blocked every later renewal step.
 - A transfer was reported as refused when its last attempt was, although an earlier attempt with a lost reply could still

@@ -47,7 +47,7 @@ take 690 MB. TLS and framing are not included here.
 
 ## Limit
 
-The first version dropped every vote after 15 to 20 s. A review pointed out that with the ledger stalled, two certificates 21 s
+The first version dropped every vote after 15 to 20 s. But with the ledger stalled, two certificates 21 s
 apart then gave no evidence although the index was nearly empty. Dropping by memory use alone would let one source shorten
 another's retention, so each source now has its own generations and keeps them until it has used half of its share: about 2
 million spends, which is 17 s at the peak and half an hour at 1,000/s. The figures above are from before this change. Beyond
