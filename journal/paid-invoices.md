@@ -19,5 +19,12 @@ million after a million payments, 4 in 10,000 after two million and 1% after thr
 years for the first million.
 
 The digest covers owner, merchant and payment ID, and not the amount. In Java the newest 1,024 are in the checkpoint and the rest in a
-snapshot, whose loss the checkpoint detects. A restore from the key loses the history; the gateways' own check of payment IDs is
-what remains then.
+snapshot, whose loss the checkpoint detects.
+
+## After a restore
+
+A restore from the key loses the history, and the ledger's queries cannot rebuild it. `get_movements` lists a payment under its payee,
+and a wallet pays offline, so it cannot ask when it learns the payee. `export_batch` has every spend, but no index by owner.
+
+Two checks remain. An SDK terminal takes one payment for each invoice, and a gateway group refuses a second spend of a recent payment
+ID. `WalletInvoiceTest` shows the second.

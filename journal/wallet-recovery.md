@@ -35,6 +35,19 @@ Two departures from "the (2k-n)-th highest":
   second-highest, unless exactly k answered, when that could miss a certified spend.
 - The rank is at most n - k + 1. At 4-of-5 the third-highest would ignore two holders, and the next payment would fail.
 
+## What the ledger's queries do not tell an owner
+
+The ledger answers for a spend whose bytes the caller has. It lists locks by owner, but not spends, reversals or debts. The only other
+source is `export_batch`, which would make one wallet download every entry of its partition since its oldest lock.
+
+| Case | What happens | What would close it |
+|---|---|---|
+| A restored wallet finds a voided tap that more than n - k operators hold | They report only its ID. The range waits as `held_by_operators` until a gateway completes it, or until the reclaim | A query for the voided spends of a lock |
+| A merchant cannot fund a reversal after the reversal window | `owed` shows the debt if the wallet still tracks the payment, and it is then tracked until it is paid. The wallet forgets a settled payment after the recovery delay; a later debt is in no field until it reaches the account | A sum of debts by owner, in the owner's partition |
+
+Tracking every payment for ever would make each refresh grow with the wallet's age. `owed` also leaves out payments under rules
+version 1, whose refunds the ledger reports as owed even when they are paid. `WalletDelayedReturnTest` covers both rows.
+
 ## The race that remains
 
 The probe is a check followed by an action. In virtual time at 5-of-7, a late reversal arrived at each of 101 instants within

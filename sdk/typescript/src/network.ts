@@ -5,6 +5,8 @@ import { type Committee, committeeCodec } from "./objects.js";
 import type { Endpoint } from "./transport.js";
 import type { TrustAnchors } from "./verifier.js";
 
+const BYTE_ORDER_MARK = /^\uFEFF/;
+
 /** The fields of `network.json` that this SDK reads. */
 export type NetworkFile = {
   parameters: {
@@ -96,7 +98,7 @@ export class Network implements TrustAnchors {
   static async load(path: string): Promise<Network> {
     const text = await readFile(path, "utf8");
     try {
-      return new Network(JSON.parse(text));
+      return new Network(JSON.parse(text.replace(BYTE_ORDER_MARK, "")));
     } catch (cause) {
       throw new Error(`${path} is not a valid network.json: ${cause}`, { cause });
     }

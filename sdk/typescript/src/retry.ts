@@ -1,12 +1,15 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { CallError } from "./transport.js";
 
+/** The longest delay that a timer of Node.js supports. */
+export const MAX_TIMEOUT_MILLIS = 2 ** 31 - 1;
+
 /** A point on the monotonic clock. */
 export class Deadline {
   readonly #endMillis: number;
 
   constructor(readonly timeoutMillis: number) {
-    if (!(timeoutMillis > 0 && timeoutMillis < 2 ** 31)) {
+    if (!(timeoutMillis > 0 && timeoutMillis <= MAX_TIMEOUT_MILLIS)) {
       throw new RangeError(`timeoutMillis must be in (0, 2^31), got ${timeoutMillis}`);
     }
     this.#endMillis = performance.now() + timeoutMillis;

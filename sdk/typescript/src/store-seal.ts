@@ -11,10 +11,13 @@ function encodeSeal(commitCount: bigint): Buffer {
   return Buffer.concat([content, createHash("sha256").update(content).digest()]);
 }
 
+/** Skips a directory that the user cannot list, such as the parent of a home directory: an fsync needs read access. */
 export async function syncDirectory(directory: string): Promise<void> {
   if (process.platform === "win32") return;
-  const handle = await open(directory);
-  await handle.sync().finally(() => handle.close());
+  const handle = await open(directory).catch((error: NodeJS.ErrnoException) => {
+    if (error.code !== "EACCES") throw error;
+  });
+  await handle?.sync().finally(() => handle.close());
 }
 
 /**

@@ -24,6 +24,8 @@ export type Balance = {
   account: bigint;
   /** Payments to the account that their terminals may still reverse. */
   reserved: bigint;
+  /** What merchants owe on reversed payments that the wallet still tracks. It is not part of the funds. */
+  owed: bigint;
   /** Why overdue coins of `unsettled` and `awaitingReclaim` have not returned. */
   waitingRanges: WaitingRange[];
 };
@@ -75,7 +77,7 @@ export function sumUnspentCoins(state: WalletState, spend: Spend): bigint {
 
 /** A lock can pay while its fallback time is after `minFallbackTimeMillis`. */
 export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint): Balance {
-  const { available, reserved, incoming, waitingRanges } = state.getSummary();
+  const { available, reserved, incoming, owed, waitingRanges } = state.getSummary();
   const fundedLocks = [...state.fundings.entries.keys()].flatMap((id) => state.locks.entries.get(id)?.lock ?? []);
   const account = available - sumAmounts(fundedLocks);
   const balance: Balance = {
@@ -85,6 +87,7 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
     awaitingReclaim: 0n,
     account: getMaximum(account, 0n),
     reserved,
+    owed,
     waitingRanges: [],
   };
   const counted = new CoinSet(state);

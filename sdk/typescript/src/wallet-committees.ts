@@ -6,9 +6,12 @@ import type { Committee, Input } from "./objects.js";
 import { CallError } from "./transport.js";
 import { verifyEvidence } from "./verifier.js";
 import type { Answer, Probe } from "./wallet-probe.js";
+import type { CommitteePenalty } from "./wallet-state.js";
 
 /** How long the other members may take once k have answered. */
 const GRACE_PERIOD_MILLIS = 1_000;
+/** Exceeds any number of convictions. */
+const RETIRED_PENALTY = 1_000;
 const SILENT: Answer = { records: [], known: { start: 0n, end: 0n } };
 
 /** The committees of one registry: which are fit to guard funds, and what their unconvicted members answer. */
@@ -49,6 +52,19 @@ export class Committees {
       }
     }
     return undefined;
+  }
+
+  /**
+   * Returns the positive penalties. Convictions cost spare votes, a retired committee may be below the gateways' floor,
+   * and one that cannot certify is always refused.
+   */
+  computePenalties(): CommitteePenalty[] {
+    return this.registry.committees.flatMap((committee) => {
+      const closurePenalty = this.registry.retiredIds.includes(committee.id) ? RETIRED_PENALTY : 0;
+      const penalty =
+        this.#countConvictions(committee) + (this.#canCertify(committee) ? closurePenalty : 2 * RETIRED_PENALTY);
+      return penalty > 0 ? [{ committeeId: committee.id, penalty }] : [];
+    });
   }
 
   /** A few convictions in a wide committee are no reason to move, since all of its wallets would do so at once. */

@@ -45,19 +45,20 @@ export class Refresh {
     const spends = records.map(([key, record], index) => {
       const spendDetails = details[index] as SpendDetails;
       const amount = computeIncomingAmount(getSpend(record), spendDetails, account.creditedHeight);
-      return { key, spend: getSpend(record), details: spendDetails, amount };
+      return { key, spend: getSpend(record), details: spendDetails, amount, owed: getOwedAmount(spendDetails) };
     });
 
     const changes = [
       ...spends.flatMap(({ spend, details }) => this.#addOwnNewLock(spend, details)),
       ...statuses.flatMap((status) => this.#mergeLock(status)),
       ...spends.flatMap(({ spend, details }) => this.#addSettledRanges(spend, details)),
-      ...spends.flatMap(({ key, details, amount }) => this.#updateRecord(key, details, amount > 0n)),
+      ...spends.flatMap(({ key, details, amount, owed }) => this.#updateRecord(key, details, amount + owed > 0n)),
       ...this.#deleteOldRecords(),
       ...state.updateSummary({
         available: account.balance - account.reservedAmount,
         reserved: account.reservedAmount,
         incoming: sumAmounts(spends),
+        owed: spends.reduce((sum, { owed }) => sum + owed, 0n),
       }),
     ];
     await state.write(changes);
@@ -113,9 +114,12 @@ export class Refresh {
     ];
   }
 
-  /** Records a spend that settled after its locks were read. */
-  #addSettledRanges(spend: Spend, { certificate }: SpendDetails): Change[] {
-    if (!CONSUMING_OUTCOMES.includes(certificate?.outcome)) return [];
+  /**
+   * Records a spend that settled after its locks were read. A claim consumes the coins that it does not overlap only under
+   * rules version 2, where it reports their amount.
+   */
+  #addSettledRanges(spend: Spend, { certificate, lockPaidAmount, returnedAmount }: SpendDetails): Change[] {
+    if (!CONSUMING_OUTCOMES.includes(certificate?.outcome) && lockPaidAmount + returnedAmount === 0n) return [];
     return listHeldInputs(this.state, spend).flatMap(({ lockId, offset, amount }) => {
       const progress = this.state.getProgress(lockId);
       if (progress.settledRanges.some(({ start, end }) => start <= offset && offset + amount <= end)) return [];
@@ -125,7 +129,7 @@ export class Refresh {
   }
 
   /** A tap is followed at least until it is overdue, because its terminal may reverse it after it has settled. */
-  #updateRecord(key: string, { certificate, reversal }: SpendDetails, hasIncomingAmount: boolean): Change[] {
+  #updateRecord(key: string, { certificate, reversal }: SpendDetails, awaitsCredit: boolean): Change[] {
     const { payments } = this.state;
     const record = payments.entries.get(key);
     if (record === undefined) return [];
@@ -138,7 +142,7 @@ export class Refresh {
     if (hasFailed && !CONSUMING_OUTCOMES.includes(certificate?.outcome)) {
       for (const { lockId } of listHeldInputs(this.state, spend)) this.#suspectLockIds.add(lockId);
     }
-    if (unspentAmount === 0n && !hasIncomingAmount && (isLate || !isTap)) {
+    if (unspentAmount === 0n && !awaitsCredit && (isLate || !isTap)) {
       return [isTap ? payments.set(key, { ...record, state: "resolved" }) : payments.delete(key)];
     }
     return isConsumed && certificate === undefined ? this.state.abandonTransfer(key) : [];
@@ -178,6 +182,11 @@ export class Refresh {
       ...(nextOffset > progress.observedOffset ? observation : {}),
     });
   }
+}
+
+/** Under rules version 1, which reserves no payment, the ledger reports paid refunds as owed too. */
+function getOwedAmount({ reservedUntilHeight, refundOwed }: SpendDetails): bigint {
+  return reservedUntilHeight > 0n ? refundOwed : 0n;
 }
 
 function computeIncomingAmount(spend: Spend, details: SpendDetails, creditedHeight: bigint): bigint {

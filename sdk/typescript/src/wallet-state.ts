@@ -1,6 +1,7 @@
 import {
   bytes,
   type Codec,
+  count,
   decode,
   encode,
   enumeration,
@@ -14,6 +15,7 @@ import {
 } from "./codec.js";
 import { type Interval, type SignedOperation, signedOperationCodec, splitIntoChunks } from "./ledger.js";
 import {
+  committeeIdCodec,
   type Input,
   inputCodec,
   type Lock,
@@ -56,7 +58,17 @@ export type PaymentRecord = {
 /** Signed coins that did not settle in time, and that the last synchronization could not recover. */
 export type WaitingRange = { range: Input; reason: (typeof WAITING_REASONS)[number] };
 /** `incoming` is what the ledger has decided to credit to the account, and `available` does not include yet. */
-type Summary = { available: bigint; reserved: bigint; incoming: bigint; waitingRanges: readonly WaitingRange[] };
+type Summary = {
+  available: bigint;
+  reserved: bigint;
+  incoming: bigint;
+  owed: bigint;
+  waitingRanges: readonly WaitingRange[];
+  /** Stored because a payment cannot read the registry. */
+  committeePenalties: readonly CommitteePenalty[];
+};
+/** A payment prefers the committee with the lowest penalty, which is 0 for one that is not listed. */
+export type CommitteePenalty = { committeeId: number; penalty: number };
 export type Selection = { input: Input; provenLock: ProvenLock };
 
 /** A map in memory whose mutators return the change that makes them durable. */
@@ -111,7 +123,9 @@ const summaryCodec = struct<Summary>({
   available: varint,
   reserved: varint,
   incoming: varint,
+  owed: varint,
   waitingRanges: list(struct<WaitingRange>({ range: inputCodec, reason: enumeration(0, WAITING_REASONS) })),
+  committeePenalties: list(struct<CommitteePenalty>({ committeeId: committeeIdCodec, penalty: count })),
 });
 
 export class WalletState {
@@ -150,7 +164,8 @@ export class WalletState {
   }
 
   getSummary(): Summary {
-    return this.summaries.entries.get(SUMMARY_KEY) ?? { available: 0n, reserved: 0n, incoming: 0n, waitingRanges: [] };
+    const amounts = { available: 0n, reserved: 0n, incoming: 0n, owed: 0n };
+    return this.summaries.entries.get(SUMMARY_KEY) ?? { ...amounts, waitingRanges: [], committeePenalties: [] };
   }
 
   updateSummary(fields: Partial<Summary>): Change[] {
@@ -209,13 +224,19 @@ function takeRanges(ranges: readonly Selection[], amount: bigint): Selection[] |
 }
 
 /**
- * Returns inputs of one committee that sum to `amount`, in the order of their lock IDs. It prefers the locks that expire
- * first, and takes the largest ones if those need too many inputs.
+ * Returns inputs of one committee that sum to `amount`, in the order of their lock IDs. It prefers the lowest penalty,
+ * then the locks that expire first, and takes the largest ones if those need too many inputs.
  */
-export function selectInputs(ranges: readonly Selection[], amount: bigint): Selection[] | undefined {
+export function selectInputs(
+  ranges: readonly Selection[],
+  amount: bigint,
+  penalties: readonly CommitteePenalty[] = [],
+): Selection[] | undefined {
+  const getPenalty = (id: number) => penalties.find(({ committeeId }) => committeeId === id)?.penalty ?? 0;
   const getTerms = (range: Selection) => range.provenLock.lock.terms;
   const byExpiry = ranges.toSorted((a, b) => Number(getTerms(a).fallbackTimeMillis - getTerms(b).fallbackTimeMillis));
-  for (const committeeId of new Set(byExpiry.map((range) => getTerms(range).committeeId))) {
+  const committeeIds = [...new Set(byExpiry.map((range) => getTerms(range).committeeId))];
+  for (const committeeId of committeeIds.sort((a, b) => getPenalty(a) - getPenalty(b))) {
     const candidates = byExpiry.filter((range) => getTerms(range).committeeId === committeeId);
     const selections =
       takeRanges(candidates, amount) ??

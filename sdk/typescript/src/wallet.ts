@@ -29,7 +29,7 @@ import {
   sumAmounts,
 } from "./objects.js";
 import { isRetryable } from "./refusals.js";
-import { Deadline, retryUntil } from "./retry.js";
+import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import { type Change, Store } from "./store.js";
 import { CallError, TlsTransport } from "./transport.js";
 import { type Balance, computeBalance, sumUnspentCoins } from "./wallet-balance.js";
@@ -51,6 +51,7 @@ import {
 const KEY_FILE_NAME = "owner.key";
 const COMPLETION_TIMEOUT_MILLIS = 3_000;
 const TRANSFER_TIMEOUT_MILLIS = 10_000;
+const CONFIRMATION_MARGIN_MILLIS = 120_000;
 
 export type WalletOptions = LedgerOptions & GatewayOptions;
 export type TransferOutcome = { spendId: Hex } & ({ kind: "accepted" } | { kind: "pending" } | Refused);
@@ -166,8 +167,11 @@ export class Wallet {
     return lockId;
   }
 
-  /** Synchronizes until no lock is pending, which takes `confirmation_depth` batches. */
-  async awaitPendingFunds(timeoutMillis = 120_000): Promise<void> {
+  /**
+   * Synchronizes until nothing is pending, which takes `confirmation_depth` batches. The default timeout is one batch and
+   * 120 s longer.
+   */
+  async awaitPendingFunds(timeoutMillis = this.#computeConfirmationTimeout()): Promise<void> {
     await retryUntil("the confirmation of the pending locks", new Deadline(timeoutMillis), async () =>
       (await this.synchronize()).pending === 0n ? true : undefined,
     );
@@ -213,7 +217,7 @@ export class Wallet {
   synchronize(): Promise<Balance> {
     return this.#runLedgerTask(async () => {
       for (const [lockId, funding] of [...this.#state.fundings.entries]) await this.#submitFunding(lockId, funding);
-      const committees = new Committees(await this.ledger.getRegistry(), this.#guarantors);
+      const committees = await this.#readCommittees();
       const context = [this.network, this.ledger, committees, this.#state, this.publicKey] as const;
       await new Refresh(...context).run();
       await this.#recoverRanges(new RangeRecovery(...context));
@@ -240,6 +244,12 @@ export class Wallet {
     return BigInt(Date.now()) + this.network.acceptMarginMillis + 3n * this.network.batchIntervalMillis;
   }
 
+  #computeConfirmationTimeout(): number {
+    const { confirmationDepth, batchIntervalMillis } = this.network;
+    const timeoutMillis = Number((confirmationDepth + 1n) * batchIntervalMillis) + CONFIRMATION_MARGIN_MILLIS;
+    return Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
+  }
+
   /** The first release stored no invoice digests, and derived the recovery spend of a `recovering` tap from the tap. */
   #upgradeRecords(): Change[] {
     const { payments } = this.#state;
@@ -262,7 +272,7 @@ export class Wallet {
   /** Nothing may be awaited between this and `#trackPayment`, so that concurrent calls cannot overlap. */
   #selectInputs(amount: bigint): Selection[] {
     const ranges = listSpendableRanges(this.#state.locks.entries, this.#computeMinFallbackTime());
-    const selections = selectInputs(ranges, amount);
+    const selections = selectInputs(ranges, amount, this.#state.getSummary().committeePenalties);
     if (selections !== undefined) return selections;
     throw new WalletError(
       "insufficient_funds",
@@ -288,8 +298,18 @@ export class Wallet {
     return [...offsetChanges, payments.set(recordKey, { payment, signedAtMillis: BigInt(Date.now()), state })];
   }
 
-  async #chooseTerms(owner: Hex, needsNoCheck: (committee: Committee) => boolean): Promise<LockTerms> {
+  async #readCommittees(): Promise<Committees> {
     const committees = new Committees(await this.ledger.getRegistry(), this.#guarantors);
+    await this.#state.write(this.#state.updateSummary({ committeePenalties: committees.computePenalties() }));
+    return committees;
+  }
+
+  async #chooseTerms(owner: Hex, needsNoCheck: (committee: Committee) => boolean): Promise<LockTerms> {
+    const committees = await this.#readCommittees();
+    const { registry } = committees;
+    if (registry.committees.every(({ id }) => registry.retiredIds.includes(id))) {
+      throw new WalletError("unknown_committee", "every committee is retired, below the floor or without its bonds");
+    }
     const committee = await committees.findCommittee(owner, needsNoCheck);
     if (committee === undefined) {
       throw new WalletError("no_committee", "no committee that takes new locks answers with a quorum");

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { keyCodec } from "../src/crypto.js";
 import { Network } from "../src/network.js";
-import { NETWORK_FILE } from "./fixtures.js";
+import { createDirectory, NETWORK_FILE } from "./fixtures.js";
 import { ANCHORS, decodeVector } from "./vectors.js";
 
 const formatEndpoint = (port: number) => `test@127.0.0.1:${port}`;
@@ -32,4 +34,10 @@ test("routing gives the results of the documented example", () => {
 
 test("an endpoint needs a known organization", () => {
   assert.throws(() => new Network({ ...NETWORK_FILE, organizations: [] }), /"test" has no ca_certificate/);
+});
+
+test("network.json may start with a byte order mark", async () => {
+  const path = join(createDirectory(), "network.json");
+  writeFileSync(path, `\uFEFF${JSON.stringify(NETWORK_FILE)}`);
+  assert.equal((await Network.load(path)).networkId, ANCHORS.networkId);
 });

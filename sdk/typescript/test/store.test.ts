@@ -7,13 +7,16 @@ import {
   cpSync,
   readdirSync,
   readFileSync,
+  realpathSync,
   renameSync,
   rmSync,
   symlinkSync,
   truncateSync,
   writeFileSync,
 } from "node:fs";
-import { join, relative } from "node:path";
+import fsPromises from "node:fs/promises";
+import { syncBuiltinESMExports } from "node:module";
+import { dirname, join, relative } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -149,6 +152,21 @@ test("a crash between a commit and the update of the seal loses nothing", async 
   await writeSealed(directory, [["e", "unacknowledged"]]);
   writeFileSync(join(directory, "state.seal"), oldSeal);
   assert.deepEqual(await readEntries(directory), new Map([...ENTRIES, ["e", "unacknowledged"]]));
+});
+
+test("a store of version 0.1.0 opens below a directory that its user cannot list", async (context) => {
+  const directory = await createStore(writeUnsealed);
+  const { open } = fsPromises;
+  // File modes do not restrict root, who may run this test.
+  const mockedOpen = context.mock.method(fsPromises, "open", (path: string, flags?: string) =>
+    path === dirname(realpathSync(directory)) ? Promise.reject({ code: "EACCES" }) : open(path, flags),
+  );
+  syncBuiltinESMExports();
+  context.after(() => {
+    mockedOpen.mock.restore();
+    syncBuiltinESMExports();
+  });
+  assert.deepEqual(await readEntries(directory), ENTRIES);
 });
 
 test("a sealed store is refused if its database is deleted, or changed by another program", async () => {

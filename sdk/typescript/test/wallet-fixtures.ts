@@ -5,7 +5,7 @@ import { computeHash, generateHex, SigningKey } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import type { RecordedRange } from "../src/guarantor.js";
 import type { Decision, LockStatus } from "../src/ledger.js";
-import { Network } from "../src/network.js";
+import { Network, type NetworkFile } from "../src/network.js";
 import {
   batchHeaderCodec,
   computeLockId,
@@ -18,6 +18,7 @@ import {
   sumAmounts,
 } from "../src/objects.js";
 import { CallError, type Endpoint, type Method } from "../src/transport.js";
+import { computeVoteRoot, type Evidence, type SignedRoot } from "../src/votes.js";
 import { Wallet } from "../src/wallet.js";
 import { getMaximum } from "../src/wallet-state.js";
 import { createDirectory, failCall, MockTransport, NETWORK_FILE } from "./fixtures.js";
@@ -29,17 +30,27 @@ const [GET_ROUTING_TABLE, GET_OFFSETS, GET_RECORDS] = [101, 102, 103];
 const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 320];
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
-const OPERATOR_KEYS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)).publicKey);
+const OPERATOR_SIGNERS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)));
+const OPERATOR_KEYS = OPERATOR_SIGNERS.map(({ publicKey }) => publicKey);
 
 /** Two disjoint committees of 5-of-7. */
-export const NETWORK = new Network({
+export const WIDE_NETWORK_FILE: NetworkFile = {
   ...NETWORK_FILE,
   operators: OPERATOR_KEYS.map((key, index) => ({
     key,
     seed_endpoints: [`test@127.0.0.1:${FIRST_OPERATOR_PORT + index}`],
   })),
   committees: [0, 1].map((id) => ({ id, operators: OPERATOR_KEYS.slice(7 * id, 7 * id + 7), threshold: 5 })),
-});
+};
+export const NETWORK = new Network(WIDE_NETWORK_FILE);
+
+export const EMPTY_ACCOUNT = {
+  balance: 0n,
+  refundDebt: 0n,
+  reservedAmount: 0n,
+  nextReleaseHeight: 0n,
+  creditedHeight: 1n,
+};
 
 export function createLockStatus(
   owner: Hex,
@@ -131,6 +142,7 @@ export class MockNetwork extends MockTransport {
   readonly operators = OPERATOR_KEYS.map(() => new MockOperator());
   readonly statuses: LockStatus[] = [];
   readonly retiredIds: number[] = [];
+  readonly convictions: Evidence[] = [];
   readonly voidedIds = new Set<Hex>();
   readonly #decisions = new Map<Hex, Decision>();
   #height = 0n;
@@ -144,7 +156,7 @@ export class MockNetwork extends MockTransport {
         committees: NETWORK.committees,
         retiredIds: this.retiredIds,
         operators: [],
-        convictions: [],
+        convictions: this.convictions,
       }),
       [GET_TIME]: (nonce: Hex) => ({
         height: this.#height,
@@ -184,6 +196,28 @@ export class MockNetwork extends MockTransport {
       this.submit(payment);
       return [{ kind: "voided", paidAmount: 0n, refundedAmount: 0n, owedAmount: 0n }];
     };
+  }
+
+  /** Publishes evidence that each of these operators has voted for two spends of one coin. */
+  convictOperators(...operatorIndexes: number[]): void {
+    const { payee: account, paymentId } = createInvoice(1n);
+    const createSpend = (amount: bigint): Spend => ({
+      owner: account,
+      committeeId: 0,
+      inputs: [{ lockId: networkId, offset: 0n, amount }],
+      payee: { kind: "account", account },
+      paymentId,
+    });
+    const [first, second] = [createSpend(1n), createSpend(2n)];
+    const spendIds = [first, second].map((spend) => computeSpendId(networkId, spend));
+    for (const signer of operatorIndexes.map((index) => OPERATOR_SIGNERS[index] as SigningKey)) {
+      const roots = [0, 1].map((spendIndex): SignedRoot => {
+        const tree = { kind: "vote", spendIndex } as const;
+        const message = computeHash(networkId, "vote", computeVoteRoot(networkId, tree, spendIds));
+        return { operator: signer.publicKey, signature: signer.sign(message), tree };
+      });
+      this.convictions.push({ first, second, roots });
+    }
   }
 
   /** Has exactly these operators record the payment. */

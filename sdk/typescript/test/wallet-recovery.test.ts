@@ -3,11 +3,22 @@ import { type TestContext, test } from "node:test";
 import { bytes, encode, struct, u8, varint } from "../src/codec.js";
 import { generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
+import type { LockStatus, SpendDetails } from "../src/ledger.js";
 import { computeSpendId, type Payment, paymentCodec } from "../src/objects.js";
 import { Store } from "../src/store.js";
 import { Wallet } from "../src/wallet.js";
 import type { Balance } from "../src/wallet-balance.js";
-import { COMPLETE_SPENDS, createInvoice, createWallet, NETWORK, SUBMIT_PAYMENTS } from "./wallet-fixtures.js";
+import {
+  COMPLETE_SPENDS,
+  createInvoice,
+  createWallet,
+  EMPTY_ACCOUNT,
+  GET_ACCOUNT_DETAILS,
+  GET_SPEND_DETAILS,
+  GET_SPEND_STATUSES,
+  NETWORK,
+  SUBMIT_PAYMENTS,
+} from "./wallet-fixtures.js";
 
 /** Returns a wallet with one lock of 10,000 on a network whose gateways run. */
 async function createFixture(context: TestContext) {
@@ -27,7 +38,7 @@ async function createFixture(context: TestContext) {
     synchronizeRepeatedly: async (wallet: Wallet, expectedTotal: bigint): Promise<Balance> => {
       for (let count = 0; count < 8; count++) {
         if (count % 2 === 1) transport.sealBatch();
-        const { waitingRanges: _, ...amounts } = await wallet.synchronize();
+        const { waitingRanges: _, owed: _owed, ...amounts } = await wallet.synchronize();
         assert.equal(
           Object.values(amounts).reduce((sum, amount) => sum + amount),
           expectedTotal,
@@ -37,6 +48,13 @@ async function createFixture(context: TestContext) {
       return wallet.getBalance();
     },
   };
+}
+
+function createDetails(fields: Partial<SpendDetails>): SpendDetails {
+  const amounts = { lockPaidAmount: 0n, bondPaidAmount: 0n, outstandingAmount: 0n, returnedAmount: 0n };
+  const refunds = { refundedAmount: 0n, refundReceived: 0n, refundInTransit: 0n, refundOwed: 0n };
+  const status = { certificate: undefined, reversal: undefined, confirmedHeight: 1n };
+  return { ...status, ...amounts, ...refunds, isPriorityClaim: false, reservedUntilHeight: 0n, ...fields };
 }
 
 function listReasons({ waitingRanges }: Balance): string[] {
@@ -147,6 +165,75 @@ test("after a conflict the wallet continues at the third-highest offset of seven
 
   const { spendable, unsettled } = await second.synchronize();
   assert.deepEqual([spendable, unsettled], [9_700n, 300n]);
+});
+
+for (const [outcome, field, expectedPending] of [
+  ["claimed", "lockPaidAmount", 0n],
+  ["claim_voided", "returnedAmount", 700n],
+] as const) {
+  test(`the 700 that the lock pays of a spend with outcome ${outcome} count once`, async (context) => {
+    const { wallet, transport, statuses, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
+    await wallet.pay(createInvoice(800n));
+    const details = createDetails({ certificate: { outcome, height: 2n }, [field]: 700n });
+    // The spend settles between the reading of the lock and that of the spend.
+    Object.assign(statuses[0] as LockStatus, { spentRanges: [{ start: 0n, end: 100n }], spentAmount: 100n });
+    transport.handlers[GET_SPEND_DETAILS] = () => [details];
+    transport.handlers[GET_ACCOUNT_DETAILS] = () => EMPTY_ACCOUNT;
+    const { spendable, unsettled, pending } = await wallet.synchronize();
+    assert.deepEqual([spendable, unsettled, pending], [9_200n, 0n, expectedPending]);
+
+    Object.assign(statuses[0] as LockStatus, { spentRanges: [{ start: 0n, end: 800n }], spentAmount: 800n });
+    transport.handlers[GET_ACCOUNT_DETAILS] = () => ({
+      ...EMPTY_ACCOUNT,
+      balance: expectedPending,
+      creditedHeight: 2n,
+    });
+    await synchronizeRepeatedly(wallet, 9_200n + expectedPending);
+    assert.deepEqual(listSubmittedSpends(), []);
+  });
+}
+
+test("a merchant's debt is owed until it is paid", async (context) => {
+  const { wallet, transport, openAfterCrash, synchronizeRepeatedly } = await createFixture(context);
+  transport.submit(await wallet.pay(createInvoice(280n)));
+  const reversed = {
+    certificate: { outcome: "settled", height: 1n },
+    reversal: { outcome: "refund_due", height: 9n },
+    lockPaidAmount: 280n,
+    reservedUntilHeight: 5n,
+  } as const;
+  transport.handlers[GET_SPEND_DETAILS] = () => [createDetails({ ...reversed, refundOwed: 280n })];
+  assert.equal((await synchronizeRepeatedly(wallet, 9_720n)).owed, 280n);
+  assert.equal((await openAfterCrash()).getBalance().owed, 280n);
+
+  transport.handlers[GET_SPEND_DETAILS] = () => [createDetails({ ...reversed, refundReceived: 280n })];
+  transport.handlers[GET_ACCOUNT_DETAILS] = () => ({ ...EMPTY_ACCOUNT, balance: 280n });
+  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).owed, 0n);
+});
+
+test("a refund at a ledger of the first release is not owed, because it may be paid", async (context) => {
+  const { wallet, transport } = await createFixture(context);
+  transport.submit(await wallet.pay(createInvoice(280n)));
+  transport.handlers[GET_SPEND_STATUSES] = () => [
+    { certificate: { outcome: "settled", height: 1n }, refundedAmount: 80n, confirmedHeight: 1n },
+  ];
+  assert.equal((await wallet.synchronize()).owed, 0n);
+});
+
+test("a pending transfer that a gateway later refuses for good returns to the sender", async (context) => {
+  const { wallet, transport, synchronizeRepeatedly } = await createFixture(context);
+  const submitPayments = transport.handlers[SUBMIT_PAYMENTS] as (requests: [PaymentRequest]) => unknown;
+  transport.handlers[SUBMIT_PAYMENTS] = ([{ payment }]: [PaymentRequest]) => {
+    transport.recordAt(payment, ...[0, 1].map((index) => 7 * payment.signedSpend.spend.committeeId + index));
+    return [{ kind: "pending" }];
+  };
+  assert.equal((await wallet.send(NETWORK.ledgerKey, 400n)).kind, "pending");
+
+  transport.handlers[SUBMIT_PAYMENTS] = (requests: [PaymentRequest]) =>
+    requests[0].payment.signedSpend.spend.payee.kind === "lock"
+      ? [{ kind: "refused", code: "insufficient_votes" }]
+      : submitPayments(requests);
+  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 400n);
 });
 
 test("a recovering tap of the first release keeps its invoice paid and its recovery spend", async (context) => {

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import type { LockStatus } from "../src/ledger.js";
+import { Network } from "../src/network.js";
 import type { Input } from "../src/objects.js";
 import { Store } from "../src/store.js";
 import { verifyPayment } from "../src/verifier.js";
@@ -17,11 +18,14 @@ import {
   createLockStatus,
   createReceipt,
   createWallet,
+  EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
   GET_SPEND_STATUSES,
+  MockNetwork,
   NETWORK,
   SUBMIT_OPERATIONS,
   SUBMIT_PAYMENTS,
+  WIDE_NETWORK_FILE,
 } from "./wallet-fixtures.js";
 
 test("concurrent payments and synchronizations use each coin once", async (context) => {
@@ -170,34 +174,30 @@ test("paid invoices stay known when their digests move into the filter", async (
 
 test("reserved money of the account is not available", async (context) => {
   const { wallet, transport } = await createWallet(context);
-  const details = { balance: 500n, refundDebt: 0n, reservedAmount: 200n, nextReleaseHeight: 9n, creditedHeight: 1n };
+  const details = { ...EMPTY_ACCOUNT, balance: 500n, reservedAmount: 200n, nextReleaseHeight: 9n };
   transport.handlers[GET_ACCOUNT_DETAILS] = () => details;
   const { account, reserved } = await wallet.synchronize();
   assert.deepEqual([account, reserved], [300n, 200n]);
 });
 
-test("funds go only to a committee that takes locks and answers with a quorum", async (context) => {
-  const { wallet, transport } = await createWallet(context, 1_000n);
-  transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => createReceipt(submission, "applied", 1);
-  transport.retiredIds.push(0);
-  for (const operator of transport.operators.slice(7, 10)) operator.isDown = true;
-
-  await assert.rejects(wallet.fund(500n), { code: "no_committee" });
-  await assert.rejects(wallet.send(ANCHORS.ledgerKey, 500n), { code: "no_committee" });
-  assert.equal((await wallet.synchronize()).spendable, 1_000n);
-  transport.retiredIds.pop();
-  await wallet.fund(500n);
-});
-
-test("funds leave a retired committee, half at a time", async (context) => {
-  const { wallet, transport } = await createWallet(context, 1_000n);
-  transport.startGateways();
-  transport.retiredIds.push(0);
-  for (const expected of [500n, 500n, 1_000n]) {
-    const { spendable, pending } = await wallet.synchronize();
-    assert.deepEqual([spendable, pending], [expected, 1_000n - expected]);
-  }
-  assert.equal((await wallet.pay(createInvoice(1_000n))).signedSpend.spend.committeeId, 1);
+test("by default the wait for pending funds outlasts a confirmation depth of 20", async (context) => {
+  const parameters = { ...WIDE_NETWORK_FILE.parameters, batch_interval_millis: 30_000, confirmation_depth: 20 };
+  const transport = new MockNetwork();
+  const wallet = await Wallet.create(new Network({ ...WIDE_NETWORK_FILE, parameters }), createDirectory(), {
+    transport,
+  });
+  context.after(() => wallet.close());
+  const confirmed = createLockStatus(wallet.publicKey, 500n);
+  transport.statuses.push({ ...confirmed, proof: undefined });
+  let nowMillis = 0;
+  context.mock.method(performance, "now", () => nowMillis);
+  transport.handlers[GET_ACCOUNT_DETAILS] = () => {
+    nowMillis += 210_000;
+    if (nowMillis > 20 * 30_000) transport.statuses[0] = confirmed;
+    return EMPTY_ACCOUNT;
+  };
+  await wallet.awaitPendingFunds();
+  assert.equal(wallet.getBalance().spendable, 500n);
 });
 
 test("the key file is private, is never replaced, and does not open without its state", async (context) => {

@@ -145,6 +145,9 @@ abstract class WalletSubcommand implements Callable<Integer> {
         if (balance.reserved() > 0) {
             text.append("%nA further %d in the account is reserved for reversals.".formatted(balance.reserved()));
         }
+        if (balance.owed() > 0) {
+            text.append("%nMerchants owe a further %d for reversed payments.".formatted(balance.owed()));
+        }
         for (WaitingRange waiting : balance.waitingRanges()) {
             text.append("%nThe range [%d, %d) of lock %s is waiting: %s."
                     .formatted(

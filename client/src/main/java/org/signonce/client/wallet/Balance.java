@@ -12,6 +12,7 @@ import org.signonce.protocol.crypto.Hash;
  * @param awaitingReclaim locked and not spendable; it returns to the account at the lock's fallback time
  * @param account the ledger account's available balance, from which locks are funded
  * @param reserved payments to the account that their terminals may still reverse
+ * @param owed what merchants owe on reversed payments that the wallet still tracks; it is not part of the funds
  * @param waitingRanges why overdue coins of {@code unsettled} and {@code awaitingReclaim} have not returned
  */
 public record Balance(
@@ -21,6 +22,7 @@ public record Balance(
         long awaitingReclaim,
         long account,
         long reserved,
+        long owed,
         List<LockSummary> locks,
         List<WaitingRange> waitingRanges) {
     /** One lock. The coins from {@code nextOffset} on are not signed for anyone. */
@@ -35,6 +37,6 @@ public record Balance(
 
     public Balance(
             long spendable, long pending, long unsettled, long awaitingReclaim, long account, List<LockSummary> locks) {
-        this(spendable, pending, unsettled, awaitingReclaim, account, 0, locks, List.of());
+        this(spendable, pending, unsettled, awaitingReclaim, account, 0, 0, locks, List.of());
     }
 }

@@ -54,6 +54,7 @@ final class BalanceCalculator {
                 awaitingReclaim,
                 Math.max(0, state.accountBalance - fundingAmount),
                 state.reservedAmount,
+                state.owedAmount,
                 state.locks.values().stream().map(BalanceCalculator::summarize).toList(),
                 List.copyOf(waitingRanges));
     }

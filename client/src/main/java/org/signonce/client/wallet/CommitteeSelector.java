@@ -20,6 +20,9 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** The committees that a wallet knows, and which of them are fit to guard its funds. */
 final class CommitteeSelector {
+    /** Exceeds any number of convictions. */
+    private static final long RETIRED_PENALTY = 1_000;
+
     private final Map<Integer, Committee> committees = new TreeMap<>();
 
     /** The registry also lists here the committees that are below the floor or lack a bond, which may change. */
@@ -59,11 +62,20 @@ final class CommitteeSelector {
                         .count();
     }
 
-    /** Orders committees for a payment. Gateways refuse one below the floor, and convictions cost spare votes. */
-    int compareForPayment(int firstId, int secondId) {
-        return Comparator.<Integer, Boolean>comparing(retiredIds::contains)
-                .thenComparingLong(this::countConvictions)
-                .compare(firstId, secondId);
+    /**
+     * Returns the positive penalties, by committee ID. A payment prefers the lowest: convictions cost spare votes, a
+     * retired committee may be below the gateways' floor, and one that cannot certify is always refused.
+     */
+    Map<Integer, Long> computePenalties() {
+        Map<Integer, Long> penalties = new TreeMap<>();
+        for (int id : committees.keySet()) {
+            long closurePenalty = retiredIds.contains(id) ? RETIRED_PENALTY : 0;
+            long penalty = countConvictions(id) + (canCertify(id) ? closurePenalty : 2 * RETIRED_PENALTY);
+            if (penalty > 0) {
+                penalties.put(id, penalty);
+            }
+        }
+        return penalties;
     }
 
     /** Returns the members whose votes receivers count. */

@@ -2,10 +2,10 @@ package org.signonce.client.wallet;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,7 +37,7 @@ final class LedgerReader {
     private final WalletState state;
     private final CommitteeSelector committees;
     private final LockSchedule schedule;
-    private final Consumer<Registry> registryListener;
+    private final CommitteePoller poller;
     private long sealedHeight;
 
     LedgerReader(
@@ -48,10 +48,7 @@ final class LedgerReader {
             CommitteeSelector committees,
             CommitteePoller poller) {
         this.schedule = schedule;
-        this.registryListener = registry -> {
-            poller.addOperators(registry);
-            committees.update(registry);
-        };
+        this.poller = poller;
         this.environment = environment;
         this.ledger = ledger;
         this.store = store;
@@ -117,7 +114,17 @@ final class LedgerReader {
 
     private CompletableFuture<Void> readRegistry(int partition) {
         return Futures.<Registry>call(callback -> ledger.getRegistry(partition, callback))
-                .thenAccept(registryListener);
+                .thenAccept(this::applyRegistry);
+    }
+
+    private void applyRegistry(Registry registry) {
+        poller.addOperators(registry);
+        committees.update(registry);
+        Map<Integer, Long> penalties = committees.computePenalties();
+        if (!penalties.equals(state.committeePenalties)) {
+            state.committeePenalties = penalties;
+            store.saveCheckpoint();
+        }
     }
 
     /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
@@ -167,13 +174,16 @@ final class LedgerReader {
         state.accountBalance = account.getAvailableAmount();
         state.reservedAmount = account.reservedAmount();
         state.incomingAmount = 0;
+        state.owedAmount = 0;
         long creditedHeight = Math.max(account.creditedHeight(), sealedHeight);
         for (int index = 0; index < spends.size(); index++) {
             OpenSpend open = state.openSpends.get(spends.get(index).paymentId());
             if (open != null) {
                 long incomingAmount = computeIncomingAmount(open, details.get(index), creditedHeight);
+                long owedAmount = getOwedAmount(details.get(index));
                 state.incomingAmount += incomingAmount;
-                applySpend(correctReleaseTime(open), details.get(index).status(), incomingAmount > 0);
+                state.owedAmount += owedAmount;
+                applySpend(correctReleaseTime(open), details.get(index), incomingAmount > 0 || owedAmount > 0);
             }
         }
         store.saveCheckpoint();
@@ -196,6 +206,20 @@ final class LedgerReader {
                 + (paysAccount ? details.lockPaidAmount() : 0);
     }
 
+    /** Under rules version 1, which reserves no payment, the ledger reports paid refunds as owed too. */
+    private static long getOwedAmount(SpendDetails details) {
+        return details.reservedUntilHeight() > 0 ? details.refunds().owedAmount() : 0;
+    }
+
+    /** A claim consumes the coins that it does not overlap only under rules version 2, where it reports their amount. */
+    private static boolean hasConsumedInputs(SpendDetails details) {
+        Decision decision = details.status().certificate();
+        return decision != null
+                && (CONSUMING_OUTCOMES.contains(decision.outcome())
+                        || details.lockPaidAmount() > 0
+                        || details.returnedAmount() > 0);
+    }
+
     /** The estimate of ledger time runs ahead after a clock step or a ledger stall. */
     private OpenSpend correctReleaseTime(OpenSpend open) {
         long timeMillis = store.clock.ledgerTimeMillis();
@@ -208,15 +232,19 @@ final class LedgerReader {
     }
 
     /** A payment is kept until it is overdue, so that a retry of its invoice gets the same bytes. */
-    private void applySpend(OpenSpend open, SpendStatus status, boolean hasIncomingAmount) {
+    private void applySpend(OpenSpend open, SpendDetails details, boolean awaitsCredit) {
+        SpendStatus status = details.status();
         Spend spend = open.spend();
         Decision decision = status.certificate();
         boolean isOverdue = open.isOverdue(schedule, store.clock.ledgerTimeMillis());
-        if (decision != null && CONSUMING_OUTCOMES.contains(decision.outcome())) {
+        if (hasConsumedInputs(details)) {
             state.listHeldInputs(spend).forEach(input -> state.getLock(input).addSettledRange(input));
-        } else if (state.isConsumed(spend)
-                || status.reversal() != null
-                || (!open.isActiveTransfer() && (isOverdue || open.kind() != OpenSpend.Kind.PAYMENT))) {
+        }
+        boolean hasSettled = decision != null && CONSUMING_OUTCOMES.contains(decision.outcome());
+        if (!hasSettled
+                && (state.isConsumed(spend)
+                        || status.reversal() != null
+                        || (!open.isActiveTransfer() && (isOverdue || open.kind() != OpenSpend.Kind.PAYMENT)))) {
             // The spend has failed, which a spend of another device may have caused.
             state.listHeldInputs(spend).forEach(input -> state.getLock(input).offsetSuspect = true);
             if (open.isActiveTransfer() && decision == null) {
@@ -224,7 +252,7 @@ final class LedgerReader {
             }
         }
         boolean isFinished = decision != null || state.isFullyConsumed(spend);
-        if (isFinished && !hasIncomingAmount && (isOverdue || open.kind() != OpenSpend.Kind.PAYMENT)) {
+        if (isFinished && !awaitsCredit && (isOverdue || open.kind() != OpenSpend.Kind.PAYMENT)) {
             state.removeSpend(spend);
         }
     }

@@ -170,7 +170,8 @@ public final class WalletAgent {
         for (long timeMillis : new long[] {signer.estimateTimeMillis(), store.clock.ledgerTimeMillis()}) {
             List<HeldLock> locks = state.locks.values().stream()
                     .filter(held -> held.isReady() && schedule.isSpendable(held.lock, timeMillis))
-                    .sorted(Comparator.comparing(held -> held.lock.committeeId(), committees::compareForPayment))
+                    .sorted(Comparator.comparingLong(
+                            held -> state.committeePenalties.getOrDefault(held.lock.committeeId(), 0L)))
                     .toList();
             List<Input> inputs = InputSelector.selectInputs(locks, amount);
             if (!inputs.isEmpty()) {

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payee;
@@ -47,7 +49,11 @@ final class WalletState implements Encodable {
     /** What the ledger has decided to credit to the account, and {@link #accountBalance} does not include yet. */
     long incomingAmount;
 
+    long owedAmount;
     List<WaitingRange> waitingRanges = List.of();
+
+    /** The last result of {@link CommitteeSelector#computePenalties}, because a payment cannot read the registry. */
+    Map<Integer, Long> committeePenalties = new TreeMap<>();
 
     WalletState(NetworkId networkId, PublicKey owner) {
         this.networkId = networkId;
@@ -66,9 +72,15 @@ final class WalletState implements Encodable {
         if (version >= 2) {
             state.reservedAmount = reader.readVarint();
             state.incomingAmount = reader.readVarint();
+            state.owedAmount = reader.readVarint();
             state.waitingRanges = reader.readList("waiting range count", Integer.MAX_VALUE, WaitingRange::readFrom);
             state.archivedInvoiceCount = reader.readVarint();
             state.recentInvoices.addAll(reader.readList("invoice count", Integer.MAX_VALUE, ByteReader::readLong));
+            reader.readList(
+                            "committee count",
+                            Integer.MAX_VALUE,
+                            input -> Map.entry(Committee.readId(input), input.readVarint()))
+                    .forEach(entry -> state.committeePenalties.put(entry.getKey(), entry.getValue()));
         } else {
             state.openSpends.values().forEach(state::addInvoice);
         }
@@ -82,8 +94,12 @@ final class WalletState implements Encodable {
         writer.writeVarint(accountBalance)
                 .writeVarint(reservedAmount)
                 .writeVarint(incomingAmount)
+                .writeVarint(owedAmount)
                 .writeList(waitingRanges);
         writer.writeVarint(archivedInvoiceCount).writeList(new ArrayList<>(recentInvoices), ByteWriter::writeLong);
+        writer.writeList(
+                new ArrayList<>(committeePenalties.entrySet()),
+                (output, entry) -> output.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
     }
 
     HeldLock addLock(Lock lock, boolean offsetKnown) {

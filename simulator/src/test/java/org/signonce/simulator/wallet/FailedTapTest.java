@@ -2,16 +2,12 @@ package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.terminal.Tap;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
-import org.signonce.protocol.api.gateway.PaymentOutcome;
-import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.simulated.Message;
@@ -78,13 +74,7 @@ class FailedTapTest {
 
         shop.runBatches(DELAY_BATCHES);
 
-        GatewayClient client =
-                new GatewayClient(shop.simulation.addClientMachine("client").boot());
-        PaymentOutcome outcome = shop.simulation.await(callback -> client.submitPayments(
-                shop.testbed.directory.gatewayGroups().getFirst().members().getFirst(),
-                List.of(PaymentRequest.ofTerminal(shop.credential, settled, 10, 300)),
-                (_, result) -> callback.accept(result)));
-        assertThat(outcome.refusal()).isEqualTo(RefusalCode.CONFLICT);
+        assertThat(shop.submitToGateway(settled).refusal()).isEqualTo(RefusalCode.CONFLICT);
     }
 
     private void failTap(Predicate<Message> isLost) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.signonce.client.Invoice;
+import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.client.terminal.Tap;
@@ -22,6 +23,8 @@ import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.SigningKey;
@@ -42,6 +45,7 @@ final class Shop {
     final Testbed testbed;
     final Simulation simulation;
     final BlockingLedger ledger;
+    final SigningKey merchantKey;
     final GatewayCredential credential;
     final SimulatedMachine terminalMachine;
     TerminalHost terminal;
@@ -143,7 +147,7 @@ final class Shop {
         simulation = testbed.simulation;
         new Servers(testbed).start();
         ledger = new BlockingLedger(testbed);
-        SigningKey merchantKey = SigningKey.generate(testbed.random);
+        merchantKey = SigningKey.generate(testbed.random);
         ledger.submitOperation(
                 new Operation.RegisterReversalKey(
                         testbed.acquirerSecrets.reversalKey().getPublicKey()),
@@ -210,6 +214,18 @@ final class Shop {
 
     TapResult submit(Tap tap, Payment payment) {
         return simulation.await(callback -> terminal.submit(tap, payment, TAP_TIMEOUT, callback));
+    }
+
+    /** Bypasses the terminal, which would refuse a payment ID that it has already decided. */
+    PaymentOutcome submitToGateway(Payment payment) {
+        GatewayClient client = new GatewayClient(simulation
+                .addClientMachine("client-" + simulation.getMachines().size())
+                .boot());
+        return simulation.await(callback -> client.submitPayments(
+                testbed.directory.gatewayGroups().getFirst().members().getFirst(),
+                List.of(PaymentRequest.ofTerminal(
+                        credential, payment, payment.spend().amount(), (int) TAP_TIMEOUT.toMillis())),
+                (_, outcome) -> callback.accept(outcome)));
     }
 
     long getMerchantBalance() {

@@ -87,6 +87,19 @@ class WalletCommitteeTest {
         assertThatThrownBy(() -> device.fundLocks(500)).extracting("code").isEqualTo(WalletException.Code.NO_COMMITTEE);
     }
 
+    /** A command opens the wallet and pays without reading the registry. */
+    @Test
+    void paysFromAnOpenCommitteeAfterARestart() {
+        Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);
+        retireCommittee(0);
+        device.fundLocks(500);
+        shop.await(device.wallet.awaitDurable());
+        device.restartAfterPowerLoss();
+
+        assertThat(device.payAccepted(400).spend().committeeId()).isEqualTo(1);
+        assertThat(device.payAccepted(400).spend().committeeId()).isZero();
+    }
+
     @Test
     void avoidsACommitteeWithOneConvictionAndLeavesItAtTwo() {
         Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);

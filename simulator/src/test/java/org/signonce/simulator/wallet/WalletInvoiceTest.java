@@ -13,6 +13,8 @@ import org.signonce.client.wallet.Futures;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.runtime.storage.CorruptDataException;
 
 /** An invoice is paid once, however long ago its spend was forgotten. */
@@ -38,6 +40,21 @@ class WalletInvoiceTest {
 
         Invoice ofAnotherMerchant = new Invoice(shop.testbed.issuerKey.getPublicKey(), 280, invoice.paymentId());
         assertThat(shop.await(device.wallet.pay(ofAnotherMerchant)).id()).isNotEqualTo(payment.id());
+    }
+
+    /** The ledger lists payments only by payee, so a restored wallet cannot know the invoice. */
+    @Test
+    void gatewayRefusesAnInvoiceThatARestoredWalletSignsAgain() {
+        Spend paid = device.payAccepted(280).spend();
+        device.machine.losePower();
+        Shop.Device restored = shop.restoreWallet(device.key, Shop.MANUAL);
+        restored.synchronizeRepeatedly(3, 99_720);
+        Payment repeated =
+                shop.await(restored.wallet.pay(new Invoice(paid.payee().key(), 280, paid.paymentId())));
+
+        assertThat(shop.submitToGateway(repeated).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        assertThat(restored.synchronizeRepeatedly(15, 99_720).account()).isEqualTo(280);
+        assertThat(shop.getMerchantBalance()).isEqualTo(280);
     }
 
     @Test

@@ -1,0 +1,58 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.wallet.WaitingRange;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.simulator.network.NetworkScenario;
+
+/** Money that a wallet cannot get back by a recovery spend. */
+class WalletDelayedReturnTest {
+    private static final int WINDOW_BATCHES =
+            (int) (NetworkScenario.ACCEPT_MARGIN_MILLIS / NetworkScenario.BATCH_INTERVAL_MILLIS);
+
+    @Test
+    void reportsAMerchantsDebtAsOwedUntilItIsPaid() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Spend spend = device.payAccepted(300).spend();
+        shop.runBatches(WINDOW_BATCHES + 5);
+        shop.ledger.submitOperation(
+                new Operation.Transfer(shop.testbed.issuerKey.getPublicKey(), 300), shop.merchantKey);
+        shop.ledger.submitOperation(new Operation.Reverse(spend), shop.merchantKey);
+
+        assertThat(device.synchronizeRepeatedly(4, 700).owed()).isEqualTo(300);
+        device.restartAfterPowerLoss();
+        assertThat(device.wallet.getBalance().owed()).isEqualTo(300);
+
+        shop.ledger.issueFunds(shop.credential.merchant(), 100);
+        device.awaitBalance(balance -> balance.owed() == 200 && balance.account() == 100, Duration.ofSeconds(5));
+        shop.ledger.issueFunds(shop.credential.merchant(), 200);
+        device.awaitBalance(balance -> balance.owed() == 0 && balance.account() == 300, Duration.ofSeconds(5));
+    }
+
+    /** Operators report only the spend's ID, and a completion needs its bytes. */
+    @Test
+    void restoredWalletReclaimsAVoidedTapThatNoGatewayCompletes() {
+        Shop shop = new Shop(
+                1,
+                NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, 120_000)
+                        .withQuorum(5, 7));
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(700);
+        Payment payment = lost.signUnusedPayment(700);
+        shop.recordAt(payment, 0, 1, 2, 3);
+        shop.ledger.submitOperation(new Operation.Reverse(payment.spend()), shop.merchantKey);
+        lost.machine.losePower();
+
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+        assertThat(restored.synchronizeRepeatedly(15, 700).waitingRanges())
+                .extracting(WaitingRange::reason)
+                .containsExactly(WaitingRange.Reason.HELD_BY_OPERATORS);
+        restored.synchronizeRepeatedly(80, 700);
+        restored.awaitBalance(balance -> balance.account() == 700, Duration.ofSeconds(60));
+    }
+}
