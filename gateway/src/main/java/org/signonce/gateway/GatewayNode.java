@@ -21,6 +21,7 @@ import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.payment.RetryResolver;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
 import org.signonce.gateway.settlement.FinalityTracker;
@@ -128,7 +129,8 @@ public final class GatewayNode implements Node {
                 certificates,
                 recentSpends,
                 merchants,
-                groupState);
+                groupState,
+                new RetryResolver(environment, ledger, recentSpends));
         ReversalService reversalService = new ReversalService(
                 environment,
                 networkId,

@@ -13,8 +13,9 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SignatureBatch;
 
 /**
- * The validity rules that guarantors, receivers and the ledger share. A result of null means valid. The rules that
- * depend on state or time (overlap, margins) belong to each role. Thread-safe; share one instance per process.
+ * The validity rules that guarantors, receivers and the ledger share. The rules that depend on state or time (overlap,
+ * margins) belong to each role. A batch yields an array with a refusal for each invalid item, and null for the others.
+ * Thread-safe; share one instance per process.
  */
 public final class SpendValidator {
     /** Exceeds the number of batches in a default lock lifetime, so each header is verified once. */
@@ -32,14 +33,15 @@ public final class SpendValidator {
     public @Nullable RefusalCode[] validatePayments(List<Payment> payments) {
         @Nullable RefusalCode[] refusals = new RefusalCode[payments.size()];
         for (int index = 0; index < refusals.length; index++) {
-            refusals[index] = checkLocks(payments.get(index));
+            refusals[index] = Validation.toRefusalCode(checkLocks(payments.get(index)));
         }
         checkOwnerSignatures(payments.stream().map(Payment::signedSpend).toList(), refusals);
         return refusals;
     }
 
-    public @Nullable RefusalCode validatePayment(Payment payment) {
-        return validatePayments(List.of(payment))[0];
+    public Validation validatePayment(Payment payment) {
+        RefusalCode refusal = validatePayments(List.of(payment))[0];
+        return refusal == null ? Validation.VALID : Validation.ofRefusal(refusal);
     }
 
     /**
@@ -115,37 +117,36 @@ public final class SpendValidator {
     }
 
     /** Checks every input of {@code payment} against its lock and proof, but not the owner's signature. */
-    public @Nullable RefusalCode checkLocks(Payment payment) {
+    public Validation checkLocks(Payment payment) {
         Spend spend = payment.spend();
         for (int index = 0; index < spend.inputs().size(); index++) {
             Input input = spend.inputs().get(index);
             ProvenLock provenLock = payment.locks().get(index);
-            RefusalCode refusal = checkLock(spend, input, provenLock.lock());
-            if (refusal != null) {
-                return refusal;
+            if (checkLock(spend, input, provenLock.lock()) instanceof Validation.Refused refused) {
+                return refused;
             }
             if (!verifyLockProof(input.lockId(), provenLock.proof())) {
-                return RefusalCode.INVALID_LOCK_PROOF;
+                return Validation.ofRefusal(RefusalCode.INVALID_LOCK_PROOF);
             }
         }
-        return null;
+        return Validation.VALID;
     }
 
     /** Checks that {@code lock} is the one that {@code input} names, then applies {@link #checkInput}. */
-    public @Nullable RefusalCode checkLock(Spend spend, Input input, Lock lock) {
+    public Validation checkLock(Spend spend, Input input, Lock lock) {
         if (!lock.computeId(parameters.networkId()).equals(input.lockId())) {
-            return RefusalCode.LOCK_MISMATCH;
+            return Validation.ofRefusal(RefusalCode.LOCK_MISMATCH);
         }
         return checkInput(spend, input, lock.owner(), lock.committeeId(), lock.amount());
     }
 
     /** Checks {@code input} of {@code spend} against the fields of the lock that it names. */
-    public static @Nullable RefusalCode checkInput(
+    public static Validation checkInput(
             Spend spend, Input input, PublicKey lockOwner, int lockCommitteeId, long lockAmount) {
         if (!lockOwner.equals(spend.owner()) || lockCommitteeId != spend.committeeId()) {
-            return RefusalCode.LOCK_MISMATCH;
+            return Validation.ofRefusal(RefusalCode.LOCK_MISMATCH);
         }
-        return input.end() > lockAmount ? RefusalCode.RANGE_OUT_OF_BOUNDS : null;
+        return Validation.require(input.end() <= lockAmount, RefusalCode.RANGE_OUT_OF_BOUNDS);
     }
 
     public boolean verifyLockProof(Hash lockId, LockProof proof) {

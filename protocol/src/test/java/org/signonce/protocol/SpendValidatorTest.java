@@ -24,21 +24,21 @@ class SpendValidatorTest {
     @Test
     void acceptsRangeUpToTheEndOfTheLock() {
         assertThat(validator.validatePayment(network.createPayment(owner, lock, 4999, 1)))
-                .isNull();
+                .isSameAs(Validation.VALID);
         assertThat(validator.validatePayment(network.createPayment(owner, lock, 4999, 2)))
-                .isEqualTo(RefusalCode.RANGE_OUT_OF_BOUNDS);
+                .isSameAs(Validation.ofRefusal(RefusalCode.RANGE_OUT_OF_BOUNDS));
     }
 
     @Test
     void refusesLockOfAnotherOwner() {
         assertThat(validator.validatePayment(network.createPayment(network.createKey(), lock, 0, 1)))
-                .isEqualTo(RefusalCode.LOCK_MISMATCH);
+                .isSameAs(Validation.ofRefusal(RefusalCode.LOCK_MISMATCH));
     }
 
     @Test
     void refusesLockThatTheInputDoesNotName() {
         Payment substituted = new Payment(payment.signedSpend(), List.of(network.createLock(owner, 5000)));
-        assertThat(validator.validatePayment(substituted)).isEqualTo(RefusalCode.LOCK_MISMATCH);
+        assertThat(validator.validatePayment(substituted)).isSameAs(Validation.ofRefusal(RefusalCode.LOCK_MISMATCH));
     }
 
     @Test
@@ -46,12 +46,12 @@ class SpendValidatorTest {
         Spend valid = payment.spend();
         Spend spend = new Spend(network.networkId, valid.owner(), 1, valid.inputs(), valid.payee(), valid.paymentId());
         assertThat(validator.validatePayment(new Payment(spend.sign(owner), List.of(lock))))
-                .isEqualTo(RefusalCode.LOCK_MISMATCH);
+                .isSameAs(Validation.ofRefusal(RefusalCode.LOCK_MISMATCH));
     }
 
     @Test
     void refusesUnconfirmedForgedAndUnrelatedProofs() {
-        assertThat(validator.validatePayment(payment)).isNull();
+        assertThat(validator.validatePayment(payment)).isSameAs(Validation.VALID);
         var sealed = (LockProof.BatchInclusion)
                 network.prove(lock.lock(), SignedHeader.Status.SEALED).proof();
         var confirmed = (LockProof.BatchInclusion) lock.proof();
@@ -67,7 +67,8 @@ class SpendValidatorTest {
                 new LockProof.BatchInclusion(confirmed.path(), forged),
                 network.createLock(owner, 1).proof())) {
             Payment unproven = new Payment(payment.signedSpend(), List.of(new ProvenLock(lock.lock(), proof)));
-            assertThat(validator.validatePayment(unproven)).isEqualTo(RefusalCode.INVALID_LOCK_PROOF);
+            assertThat(validator.validatePayment(unproven))
+                    .isSameAs(Validation.ofRefusal(RefusalCode.INVALID_LOCK_PROOF));
         }
     }
 

@@ -1,8 +1,8 @@
 package org.signonce.gateway.group;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +52,7 @@ public final class MerchantRegistry {
 
     private static final class Merchant {
         final PublicKey key;
-        final Set<Consumer<Registration>> callbacks = new LinkedHashSet<>();
+        final Map<Consumer<Registration>, Cancellable> timersByCallback = new LinkedHashMap<>();
 
         /** See {@link MerchantRecord#changeCount}. */
         long changeCount;
@@ -103,12 +103,17 @@ public final class MerchantRegistry {
         return true;
     }
 
-    /** Asks the ledger about an authenticated merchant. Concurrent lookups share one query. */
-    public Cancellable fetchRegistration(PublicKey merchant, Consumer<Registration> callback) {
+    /**
+     * Asks the ledger about an authenticated merchant. Concurrent lookups share one query. After {@code timeout} the
+     * result is {@code UNKNOWN}.
+     */
+    public void fetchRegistration(PublicKey merchant, Duration timeout, Consumer<Registration> callback) {
         Merchant known = merchantsByKey.computeIfAbsent(merchant, Merchant::new);
-        known.callbacks.add(callback);
+        known.timersByCallback.put(callback, environment.schedule(timeout, () -> {
+            known.timersByCallback.remove(callback);
+            callback.accept(Registration.UNKNOWN);
+        }));
         queueLookup(known);
-        return () -> known.callbacks.remove(callback);
     }
 
     /** Asks the ledger about an authenticated merchant for which it refused this acquirer's key. */
@@ -166,7 +171,7 @@ public final class MerchantRegistry {
         if (!merchant.isLookupPending) {
             merchant.isLookupPending = true;
             // Payments that wait go before lookups in the background.
-            if (merchant.callbacks.isEmpty()) {
+            if (merchant.timersByCallback.isEmpty()) {
                 unsentLookups.addLast(merchant);
             } else {
                 unsentLookups.addFirst(merchant);
@@ -195,8 +200,9 @@ public final class MerchantRegistry {
             delayMillis = environment.getRandom().nextLong(REFRESH_MILLIS / 2, REFRESH_MILLIS);
         }
         merchant.nextLookupMillis = environment.getMonotonicMillis() + delayMillis;
-        List<Consumer<Registration>> callbacks = List.copyOf(merchant.callbacks);
-        merchant.callbacks.clear();
+        List<Consumer<Registration>> callbacks = List.copyOf(merchant.timersByCallback.keySet());
+        merchant.timersByCallback.values().forEach(Cancellable::cancel);
+        merchant.timersByCallback.clear();
         callbacks.forEach(callback -> callback.accept(merchant.getRegistration()));
         sendLookups();
     }

@@ -50,6 +50,11 @@ public final class RecentSpends {
         return chargedSpend != FingerprintTable.ABSENT && chargedSpend != computeSpendValue(spend);
     }
 
+    /** Returns whether a gateway of the group is known to have put the certificate of {@code spend} into its outbox. */
+    public boolean isCharged(Spend spend) {
+        return spendsByPaymentId.get(computePaymentKey(spend)) == computeSpendValue(spend);
+    }
+
     /** Assigns its payment ID to {@code spend}, and returns false if another spend has it. */
     public boolean tryTakePaymentId(Spend spend) {
         long value = computeSpendValue(spend);

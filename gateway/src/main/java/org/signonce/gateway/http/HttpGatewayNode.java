@@ -75,7 +75,7 @@ public final class HttpGatewayNode implements Node {
     private Router createRouter() {
         NetworkId networkId = directory.parameters().networkId();
         SettlementService settlements = gateway.getSettlementService();
-        var submissions = new SubmissionHandlers(environment, networkId, gateway.getPaymentService(), settlements);
+        var submissions = new SubmissionHandlers(networkId, gateway.getPaymentService());
         var payments = new SettlementHandlers(networkId, settlements);
         var accounts = new AccountHandlers(
                 directory.parameters(), new LedgerClient(environment, directory, LEDGER_RETRY_TIMEOUT), settlements);

@@ -1,16 +1,13 @@
 package org.signonce.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.signonce.gateway.payment.PaymentService;
-import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
@@ -19,10 +16,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
-import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.runtime.Cancellable;
-import org.signonce.runtime.Environment;
 
 /** Submits payments, singly or in batches. */
 final class SubmissionHandlers {
@@ -32,10 +26,8 @@ final class SubmissionHandlers {
     private static final List<String> FIELDS =
             List.of("payment", "payment_id", "amount", "timeout_millis", "extra_votes");
 
-    private final Environment environment;
     private final NetworkId networkId;
     private final PaymentService payments;
-    private final SettlementService settlements;
 
     private sealed interface SubmissionResult {
         record Accepted(PaymentView payment) implements SubmissionResult {}
@@ -50,12 +42,9 @@ final class SubmissionHandlers {
         }
     }
 
-    SubmissionHandlers(
-            Environment environment, NetworkId networkId, PaymentService payments, SettlementService settlements) {
-        this.environment = environment;
+    SubmissionHandlers(NetworkId networkId, PaymentService payments) {
         this.networkId = networkId;
         this.payments = payments;
-        this.settlements = settlements;
     }
 
     static Payment parsePayment(NetworkId networkId, Parameters fields) {
@@ -124,15 +113,9 @@ final class SubmissionHandlers {
     }
 
     private void submitPayment(Exchange exchange, PaymentRequest request, Consumer<SubmissionResult> callback) {
-        long deadlineMillis = environment.getMonotonicMillis() + request.timeoutMillis();
         payments.submitPayment(exchange.getConnectionId(), request, outcome -> {
             boolean isListening = exchange.isOpen();
-            RefusalCode refusal = outcome.refusal();
-            if (refusal == RefusalCode.CONFLICT || refusal == RefusalCode.LOCK_EXPIRED) {
-                findEarlierOutcome(request, refusal, deadlineMillis, callback);
-            } else {
-                callback.accept(translateOutcome(request.payment().spend(), outcome));
-            }
+            callback.accept(translateOutcome(request.payment().spend(), outcome));
             return isListening;
         });
     }
@@ -144,35 +127,5 @@ final class SubmissionHandlers {
             case TIMED_OUT -> new SubmissionResult.Failed(ApiError.TIMED_OUT);
             case PENDING, IN_PROGRESS -> new SubmissionResult.Failed(ApiError.PENDING);
         };
-    }
-
-    /**
-     * Guarantors forget the identity of old spends and locks expire, so a late retry of a settled payment is refused.
-     * The ledger tells that case from a real refusal, which stands if the ledger does not answer by the deadline.
-     */
-    private void findEarlierOutcome(
-            PaymentRequest request, RefusalCode refusal, long deadlineMillis, Consumer<SubmissionResult> callback) {
-        Spend spend = request.payment().spend();
-        SubmissionResult refused = new SubmissionResult.Failed(ApiError.ofRefusal(refusal));
-        CompletableFuture<SubmissionResult> firstResult = new CompletableFuture<>();
-        Consumer<SubmissionResult> finish = result -> {
-            if (firstResult.complete(result)) {
-                callback.accept(result);
-            }
-        };
-        Cancellable timer = environment.schedule(
-                Duration.ofMillis(Math.max(0, deadlineMillis - environment.getMonotonicMillis())),
-                () -> finish.accept(refused));
-        var query = new StatusRequest(Objects.requireNonNull(request.credential()), spend);
-        settlements.getPaymentStatuses(List.of(query), outcomes -> {
-            timer.cancel();
-            finish.accept(
-                    switch (outcomes.getFirst().state()) {
-                        case RECEIVED, CONFIRMED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend));
-                        case VOIDED, REFUND_DUE ->
-                            new SubmissionResult.Failed(ApiError.ofRefusal(RefusalCode.REVERSED));
-                        case REFUSED, UNKNOWN, CLAIMED, REFUNDED, REFUND_OWED -> refused;
-                    });
-        });
     }
 }

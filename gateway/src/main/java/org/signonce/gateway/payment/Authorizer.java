@@ -1,15 +1,15 @@
 package org.signonce.gateway.payment;
 
-import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** Decides whether a credential may act on a spend. A result of null means that it may. */
+/** Decides whether a credential may act on a spend. */
 public final class Authorizer {
     private final TokenAuthority tokens;
 
@@ -22,34 +22,32 @@ public final class Authorizer {
     }
 
     /** Allows the terminal that the spend's payment ID names, and that terminal's merchant. */
-    public @Nullable RefusalCode checkPayee(GatewayCredential credential, Spend spend) {
+    public Validation checkPayee(GatewayCredential credential, Spend spend) {
         if (!isAuthentic(credential)) {
-            return RefusalCode.UNAUTHENTICATED;
+            return Validation.ofRefusal(RefusalCode.UNAUTHENTICATED);
         }
         boolean isMerchantPaid = switch (spend.payee()) {
             case Payee.Account(PublicKey account) -> account.equals(credential.merchant());
             case Payee.NewLock _ -> false;
         };
         if (!isMerchantPaid) {
-            return RefusalCode.WRONG_PAYEE;
+            return Validation.ofRefusal(RefusalCode.WRONG_PAYEE);
         }
-        return credential.isMerchantWide()
-                        || credential.terminalId() == spend.paymentId().terminalId()
-                ? null
-                : RefusalCode.WRONG_PAYMENT_ID;
+        return Validation.require(
+                credential.isMerchantWide()
+                        || credential.terminalId() == spend.paymentId().terminalId(),
+                RefusalCode.WRONG_PAYMENT_ID);
     }
 
     /** Checks the payee and the amount. Only a spend that no merchant must reverse may come without a credential. */
-    @Nullable
-    RefusalCode checkPayment(PaymentRequest request) {
+    Validation checkPayment(PaymentRequest request) {
         Spend spend = request.payment().spend();
         GatewayCredential credential = request.credential();
-        RefusalCode refusal = null;
-        if (credential != null) {
-            refusal = checkPayee(credential, spend);
-        } else if (spend.isMerchantPayment()) {
-            refusal = RefusalCode.UNAUTHENTICATED;
-        }
-        return refusal == null && spend.amount() != request.expectedAmount() ? RefusalCode.WRONG_AMOUNT : refusal;
+        Validation payee = credential == null
+                ? Validation.require(!spend.isMerchantPayment(), RefusalCode.UNAUTHENTICATED)
+                : checkPayee(credential, spend);
+        return payee instanceof Validation.Refused
+                ? payee
+                : Validation.require(spend.amount() == request.expectedAmount(), RefusalCode.WRONG_AMOUNT);
     }
 }

@@ -17,26 +17,32 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
  * <pre>
  * CHECKING_MERCHANT, the first state if the merchant is not known to have registered the reversal key, to
  *     QUEUED    the ledger says that it has
- *     FINISHED  the ledger says that it has not, or does not answer before the deadline
+ *     RESOLVING the ledger says that it has not
+ *     FINISHED  the ledger does not answer before the deadline
  *
  * QUEUED, the first state otherwise, to
  *     VOTING    its batch starts
- *     FINISHED  the time rule refuses it when its batch starts
+ *     RESOLVING a lock has expired when its batch starts
+ *     FINISHED  there is no time bound when its batch starts
  *
  * VOTING to
  *     STORING   it is certified in time, and is neither reversed nor a second spend for its payment ID
  *     EXPIRED   the deadline passes; the outcome is TIMED_OUT, or PENDING for a spend that cannot be reversed
- *     FINISHED  it is refused, or its round ends after the deadline; a certificate is discarded
+ *     RESOLVING it is refused for a reason that the retry of an accepted payment can have
+ *     FINISHED  it is refused otherwise, or its round ends after the deadline; a certificate is discarded
  *
  * STORING to
  *     EXPIRED   the deadline passes; the outcome is PENDING
- *     FINISHED  the write has ended. This is the only transition that can have the outcome ACCEPTED.
+ *     FINISHED  the write has ended. The outcome can be ACCEPTED.
+ *
+ * RESOLVING to
+ *     FINISHED  the {@link RetryResolver} has decided. The outcome is ACCEPTED if the ledger holds the payment.
  *
  * EXPIRED to
  *     FINISHED  the round or the write has ended; the outcome stays
  * </pre>
  *
- * The attempt occupies admission capacity until it is FINISHED, and has an outcome when it is EXPIRED or FINISHED.
+ * The attempt occupies admission capacity until it is RESOLVING or FINISHED, and has an outcome when it is EXPIRED or FINISHED.
  */
 final class PaymentAttempt implements CertificateRequest {
     /** Bounds the memory that repeated requests for one payment occupy. */
@@ -48,17 +54,18 @@ final class PaymentAttempt implements CertificateRequest {
         VOTING,
         /** The certificate has entered the outbox, so the spend may be settled whatever the outcome. */
         STORING,
+        RESOLVING,
         /** The caller has its outcome, but the work goes on. */
         EXPIRED,
         FINISHED;
 
         boolean canTransitionTo(State next) {
             return switch (this) {
-                case CHECKING_MERCHANT -> next == QUEUED || next == FINISHED;
-                case QUEUED -> next == VOTING || next == FINISHED;
-                case VOTING -> next == STORING || next == EXPIRED || next == FINISHED;
+                case CHECKING_MERCHANT -> next == QUEUED || next == RESOLVING || next == FINISHED;
+                case QUEUED -> next == VOTING || next == RESOLVING || next == FINISHED;
+                case VOTING -> next == STORING || next == RESOLVING || next == EXPIRED || next == FINISHED;
                 case STORING -> next == EXPIRED || next == FINISHED;
-                case EXPIRED -> next == FINISHED;
+                case RESOLVING, EXPIRED -> next == FINISHED;
                 case FINISHED -> false;
             };
         }
@@ -121,6 +128,16 @@ final class PaymentAttempt implements CertificateRequest {
         return outcome;
     }
 
+    /** Returns whether the deadline would move the attempt to EXPIRED. */
+    boolean canExpire() {
+        return state.canTransitionTo(State.EXPIRED);
+    }
+
+    /** Returns whether this attempt has put a certificate into the outbox. */
+    boolean hasCertificate() {
+        return certificate != null;
+    }
+
     /** Returns the outcome if time runs out in the current state. */
     PaymentOutcome getTimeoutOutcome() {
         return state == State.STORING || request.credential() == null
@@ -148,6 +165,12 @@ final class PaymentAttempt implements CertificateRequest {
         certificate = quorumCertificate;
     }
 
+    /** The ledger's answer ages like votes, so an attempt that has requested none is joinable from now. */
+    void transitionToResolving(long nowMillis) {
+        transitionTo(State.RESOLVING);
+        votingStartMillis = Math.min(votingStartMillis, nowMillis);
+    }
+
     void transitionToExpired() {
         PaymentOutcome timeoutOutcome = getTimeoutOutcome();
         transitionTo(State.EXPIRED);
@@ -156,7 +179,7 @@ final class PaymentAttempt implements CertificateRequest {
 
     /** An attempt that has expired keeps its outcome. */
     void transitionToFinished(PaymentOutcome finalOutcome) {
-        if (finalOutcome.isAccepted() && state != State.STORING && state != State.EXPIRED) {
+        if (finalOutcome.isAccepted() && state != State.STORING && state != State.RESOLVING && state != State.EXPIRED) {
             throw new IllegalStateException("payment %s cannot be accepted in state %s"
                     .formatted(getPayment().id(), state));
         }

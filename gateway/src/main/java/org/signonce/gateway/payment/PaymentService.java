@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import org.signonce.client.receiver.CollectionPurpose;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
@@ -18,6 +18,7 @@ import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -52,6 +53,7 @@ public final class PaymentService {
     private final RecentSpends recentSpends;
     private final MerchantRegistry merchants;
     private final GroupStateSynchronizer groupState;
+    private final RetryResolver retries;
     private final PaymentMetrics metrics;
     private final AttemptTable attempts = new AttemptTable();
     private final Map<Integer, PaymentBatcher> batchersByCommittee = new HashMap<>();
@@ -67,7 +69,8 @@ public final class PaymentService {
             CertificateStore certificates,
             RecentSpends recentSpends,
             MerchantRegistry merchants,
-            GroupStateSynchronizer groupState) {
+            GroupStateSynchronizer groupState,
+            RetryResolver retries) {
         this.environment = environment;
         this.config = config;
         this.authorizer = authorizer;
@@ -77,6 +80,7 @@ public final class PaymentService {
         this.recentSpends = recentSpends;
         this.merchants = merchants;
         this.groupState = groupState;
+        this.retries = retries;
         this.metrics = new PaymentMetrics(environment.getMetrics());
     }
 
@@ -88,21 +92,20 @@ public final class PaymentService {
      */
     public void submitPayment(long connectionId, PaymentRequest request, PaymentListener listener) {
         long nowMillis = environment.getMonotonicMillis();
-        RefusalCode refusal = authorizer.checkPayment(request);
-        if (refusal == null && recentSpends.isReversed(request.payment().spend())) {
-            refusal = RefusalCode.REVERSED;
+        Validation validation = authorizer.checkPayment(request);
+        if (validation instanceof Validation.Valid) {
+            validation = admitRequest(connectionId, request, listener, nowMillis);
         }
-
-        if (refusal == null) {
-            PaymentAttempt running = attempts.findAttempt(request, nowMillis);
-            refusal = running == null
-                    ? startAttempt(connectionId, request, listener, nowMillis)
-                    : joinAttempt(running, listener);
-        }
-        if (refusal != null) {
-            PaymentOutcome outcome = PaymentOutcome.ofRefusal(refusal);
-            metrics.countOutcome(outcome);
-            listener.onOutcome(outcome);
+        if (validation instanceof Validation.Refused(RefusalCode refusal)) {
+            Consumer<PaymentOutcome> deliver = outcome -> {
+                metrics.countOutcome(outcome);
+                listener.onOutcome(outcome);
+            };
+            if (RetryResolver.mayBeRetry(request, refusal)) {
+                retries.resolveRefusal(request, refusal, getDeadlineMillis(request, nowMillis), deliver);
+            } else {
+                deliver.accept(PaymentOutcome.ofRefusal(refusal));
+            }
         }
     }
 
@@ -116,37 +119,50 @@ public final class PaymentService {
         isStopping = true;
     }
 
-    private @Nullable RefusalCode joinAttempt(PaymentAttempt attempt, PaymentListener listener) {
+    private Validation admitRequest(
+            long connectionId, PaymentRequest request, PaymentListener listener, long nowMillis) {
+        if (recentSpends.isReversed(request.payment().spend())) {
+            return Validation.ofRefusal(RefusalCode.REVERSED);
+        }
+        PaymentAttempt running = attempts.findAttempt(request, nowMillis);
+        return running == null
+                ? startAttempt(connectionId, request, listener, nowMillis)
+                : joinAttempt(running, listener);
+    }
+
+    private Validation joinAttempt(PaymentAttempt attempt, PaymentListener listener) {
         PaymentOutcome outcome = attempt.getOutcome();
         if (outcome == null) {
-            return attempt.tryAddListener(listener) ? null : RefusalCode.OVERLOADED;
+            return Validation.require(attempt.tryAddListener(listener), RefusalCode.OVERLOADED);
         }
         attempts.remove(attempt);
         // A stored acceptance is repeated later than it was decided, so the time bound must still allow it.
-        listener.onOutcome(outcome.isAccepted() && checkTime(attempt) != null ? PaymentOutcome.PENDING : outcome);
-        return null;
+        boolean isStale = outcome.isAccepted()
+                && attempt.hasCertificate()
+                && createTimeCheck().validatePayment(attempt.getPayment()) instanceof Validation.Refused;
+        listener.onOutcome(isStale ? PaymentOutcome.PENDING : outcome);
+        return Validation.VALID;
     }
 
-    private @Nullable RefusalCode startAttempt(
+    private Validation startAttempt(
             long connectionId, PaymentRequest request, PaymentListener listener, long nowMillis) {
         Spend spend = request.payment().spend();
         if (!isAdmitting()) {
-            return RefusalCode.UNAVAILABLE;
+            return Validation.ofRefusal(RefusalCode.UNAVAILABLE);
         }
         int extraVotes = getExtraVotes(request);
-        RefusalCode refusal = receiver.checkCommittee(spend, extraVotes);
-        if (refusal != null) {
-            return refusal;
-        }
         GatewayCredential credential = request.credential();
         if (credential != null && recentSpends.isPaymentIdTaken(spend)) {
-            return RefusalCode.WRONG_PAYMENT_ID;
+            return Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
+        }
+        if (receiver.checkCommittee(spend, extraVotes) instanceof Validation.Refused refused) {
+            return refused;
         }
         AdmissionControl.Permit permit = admission.tryAdmit(request, connectionId, nowMillis);
         if (permit == null) {
-            return RefusalCode.OVERLOADED;
+            return Validation.ofRefusal(RefusalCode.OVERLOADED);
         }
-        long deadlineMillis = nowMillis + Math.min(request.timeoutMillis(), MAX_TIMEOUT_MILLIS);
+        long deadlineMillis = getDeadlineMillis(request, nowMillis);
         boolean isMerchantKnown = credential == null || merchants.isRegistered(credential.merchant(), nowMillis);
         PaymentAttempt attempt = new PaymentAttempt(permit, extraVotes, deadlineMillis, isMerchantKnown);
         attempt.tryAddListener(listener);
@@ -154,9 +170,16 @@ public final class PaymentService {
         if (isMerchantKnown) {
             queueAttempt(attempt);
         } else {
-            new MerchantCheck(attempt).start(nowMillis);
+            merchants.fetchRegistration(
+                    spend.payee().key(),
+                    Duration.ofMillis(deadlineMillis - nowMillis),
+                    registration -> handleRegistration(attempt, registration));
         }
-        return null;
+        return Validation.VALID;
+    }
+
+    private static long getDeadlineMillis(PaymentRequest request, long nowMillis) {
+        return nowMillis + Math.min(request.timeoutMillis(), MAX_TIMEOUT_MILLIS);
     }
 
     /** The acquirer's demand does not apply to a spend to its owner, which may be leaving a weakened committee. */
@@ -166,6 +189,20 @@ public final class PaymentService {
                 && spend.amount() >= config.extraVoteAmount()
                 && !spend.payee().key().equals(spend.owner());
         return Math.max(request.extraVotes(), isDemanded ? config.extraVotes() : 0);
+    }
+
+    private void handleRegistration(PaymentAttempt attempt, MerchantRegistry.Registration registration) {
+        long nowMillis = environment.getMonotonicMillis();
+        switch (registration) {
+            case REGISTERED -> {
+                attempt.transitionToQueued();
+                queueAttempt(attempt);
+            }
+            case UNREGISTERED ->
+                finishAttempt(
+                        attempt, PaymentOutcome.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED), false, nowMillis);
+            case UNKNOWN -> finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.UNAVAILABLE), false, nowMillis);
+        }
     }
 
     private void queueAttempt(PaymentAttempt attempt) {
@@ -183,13 +220,12 @@ public final class PaymentService {
         Receiver.TimeCheck timeCheck = createTimeCheck();
         List<PaymentAttempt> batch = new ArrayList<>(admitted.size());
         for (PaymentAttempt attempt : admitted) {
-            RefusalCode refusal = timeCheck.checkPayment(attempt.getPayment());
-            if (refusal == null) {
+            if (timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Refused(RefusalCode refusal)) {
+                finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), false, nowMillis);
+            } else {
                 attempt.transitionToVoting(nowMillis);
                 batch.add(attempt);
                 latestDeadlineMillis = Math.max(latestDeadlineMillis, attempt.deadlineMillis);
-            } else {
-                finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), false, nowMillis);
             }
         }
         if (batch.isEmpty()) {
@@ -239,18 +275,19 @@ public final class PaymentService {
     private boolean tryBeginStoring(
             PaymentAttempt attempt, Certificate certificate, Receiver.TimeCheck timeCheck, long nowMillis) {
         Spend spend = attempt.getPayment().spend();
-        RefusalCode refusal =
-                recentSpends.isReversed(spend) ? RefusalCode.REVERSED : timeCheck.checkPayment(attempt.getPayment());
-        if (refusal == null && attempt.request.credential() != null && !recentSpends.tryTakePaymentId(spend)) {
-            refusal = RefusalCode.WRONG_PAYMENT_ID;
+        Validation validation = recentSpends.isReversed(spend)
+                ? Validation.ofRefusal(RefusalCode.REVERSED)
+                : timeCheck.validatePayment(attempt.getPayment());
+        if (validation instanceof Validation.Valid && attempt.request.credential() != null) {
+            validation = Validation.require(recentSpends.tryTakePaymentId(spend), RefusalCode.WRONG_PAYMENT_ID);
         }
-        if (refusal == null) {
-            metrics.recordQuorumLatency(nowMillis - attempt.permit.startMillis());
-            attempt.transitionToStoring(certificate);
-        } else {
+        if (validation instanceof Validation.Refused(RefusalCode refusal)) {
             finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), true, nowMillis);
+            return false;
         }
-        return refusal == null;
+        metrics.recordQuorumLatency(nowMillis - attempt.permit.startMillis());
+        attempt.transitionToStoring(certificate);
+        return true;
     }
 
     private void acceptStored(List<PaymentAttempt> stored, boolean isDurable) {
@@ -260,7 +297,7 @@ public final class PaymentService {
             PaymentOutcome outcome = PaymentOutcome.PENDING;
             if (recentSpends.isReversed(attempt.getPayment().spend())) {
                 outcome = PaymentOutcome.ofRefusal(RefusalCode.REVERSED);
-            } else if (isDurable && timeCheck.checkPayment(attempt.getPayment()) == null) {
+            } else if (isDurable && timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Valid) {
                 outcome = attempt.getAcceptedOutcome();
             }
             finishAttempt(attempt, outcome, true, nowMillis);
@@ -270,8 +307,17 @@ public final class PaymentService {
     /** Ends the work on {@code attempt}. If it has expired, its caller already has another outcome. */
     private void finishAttempt(PaymentAttempt attempt, PaymentOutcome outcome, boolean isCertified, long nowMillis) {
         boolean hasExpired = attempt.getOutcome() != null;
-        attempt.transitionToFinished(outcome);
-        if (!hasExpired) {
+        RefusalCode refusal = outcome.refusal();
+        if (hasExpired) {
+            attempt.transitionToFinished(outcome);
+        } else if (refusal != null && RetryResolver.mayBeRetry(attempt.request, refusal)) {
+            attempt.transitionToResolving(nowMillis);
+            retries.resolveRefusal(attempt.request, refusal, attempt.deadlineMillis, resolved -> {
+                attempt.transitionToFinished(resolved);
+                deliverOutcome(attempt, environment.getMonotonicMillis());
+            });
+        } else {
+            attempt.transitionToFinished(outcome);
             deliverOutcome(attempt, nowMillis);
         }
         admission.release(attempt.permit, outcome, isCertified, nowMillis);
@@ -291,48 +337,8 @@ public final class PaymentService {
         }
     }
 
-    private @Nullable RefusalCode checkTime(PaymentAttempt attempt) {
-        return createTimeCheck().checkPayment(attempt.getPayment());
-    }
-
     private Receiver.TimeCheck createTimeCheck() {
         return receiver.createTimeCheck(certificates.getBacklogAgeMillis());
-    }
-
-    /** Holds an attempt until the ledger has said whether its merchant is registered, or until its deadline. */
-    private final class MerchantCheck {
-        private final PaymentAttempt attempt;
-        private Cancellable lookup = Cancellable.NONE;
-        private Cancellable timer = Cancellable.NONE;
-
-        MerchantCheck(PaymentAttempt attempt) {
-            this.attempt = attempt;
-        }
-
-        void start(long nowMillis) {
-            lookup = merchants.fetchRegistration(
-                    attempt.getPayment().spend().payee().key(), this::handleRegistration);
-            timer = environment.schedule(
-                    Duration.ofMillis(attempt.deadlineMillis - nowMillis),
-                    () -> handleRegistration(MerchantRegistry.Registration.UNKNOWN));
-        }
-
-        private void handleRegistration(MerchantRegistry.Registration registration) {
-            lookup.cancel();
-            timer.cancel();
-            switch (registration) {
-                case REGISTERED -> {
-                    attempt.transitionToQueued();
-                    queueAttempt(attempt);
-                }
-                case UNREGISTERED -> refuse(RefusalCode.REVERSAL_KEY_UNREGISTERED);
-                case UNKNOWN -> refuse(RefusalCode.UNAVAILABLE);
-            }
-        }
-
-        private void refuse(RefusalCode refusal) {
-            finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), false, environment.getMonotonicMillis());
-        }
     }
 
     /** Tracks the attempts of one batch to their end, with one timer for all deadlines. */
@@ -360,11 +366,11 @@ public final class PaymentService {
             long nowMillis = environment.getMonotonicMillis();
             long nextDeadlineMillis = Long.MAX_VALUE;
             for (PaymentAttempt attempt : batch) {
-                if (attempt.getOutcome() == null && attempt.deadlineMillis <= nowMillis) {
+                if (attempt.canExpire() && attempt.deadlineMillis <= nowMillis) {
                     admission.recordTimeout(attempt.permit, nowMillis);
                     attempt.transitionToExpired();
                     deliverOutcome(attempt, nowMillis);
-                } else if (attempt.getOutcome() == null) {
+                } else if (attempt.canExpire()) {
                     nextDeadlineMillis = Math.min(nextDeadlineMillis, attempt.deadlineMillis);
                 }
             }

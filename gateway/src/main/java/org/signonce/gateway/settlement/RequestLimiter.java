@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.payment.FairShareLimiter;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 
 /**
@@ -43,22 +44,28 @@ final class RequestLimiter<K> {
     /**
      * Passes one outcome per request to {@code callback}, possibly inside this call.
      *
-     * @param check returns why a request is refused, or null to pass it to {@code work}
+     * @param check decides which requests are passed to {@code work}
      */
     <Q> void serveRequests(
             List<Q> requests,
             Function<Q, K> clients,
-            Function<Q, @Nullable RefusalCode> check,
+            Function<Q, Validation> check,
             Work<Q> work,
             Consumer<List<SettlementOutcome>> callback) {
         int limit = isCongested.getAsBoolean() ? Math.min(maxInFlight, MAX_IN_FLIGHT_WHILE_CONGESTED) : maxInFlight;
         List<@Nullable SettlementOutcome> refusals = new ArrayList<>(requests.size());
         for (Q request : requests) {
-            RefusalCode refusal = limiter.getTotalCount() < limit ? check.apply(request) : RefusalCode.OVERLOADED;
-            if (refusal == null && !limiter.tryAcquire(clients.apply(request), limit)) {
-                refusal = RefusalCode.OVERLOADED;
+            Validation validation = limiter.getTotalCount() < limit
+                    ? check.apply(request)
+                    : Validation.ofRefusal(RefusalCode.OVERLOADED);
+            if (validation instanceof Validation.Valid) {
+                validation =
+                        Validation.require(limiter.tryAcquire(clients.apply(request), limit), RefusalCode.OVERLOADED);
             }
-            refusals.add(refusal == null ? null : SettlementOutcome.ofRefusal(refusal));
+            refusals.add(
+                    validation instanceof Validation.Refused(RefusalCode code)
+                            ? SettlementOutcome.ofRefusal(code)
+                            : null);
         }
         Work<Q> releasingWork = (admitted, onServed) -> work.run(admitted, outcomes -> {
             admitted.forEach(request -> limiter.release(clients.apply(request)));

@@ -20,6 +20,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -87,10 +88,12 @@ public final class ReversalService {
      */
     public void reversePayments(
             List<ReversalRequest> requests, boolean awaitsFinality, Consumer<List<SettlementOutcome>> callback) {
-        Function<ReversalRequest, @Nullable RefusalCode> check = request -> {
-            RefusalCode refusal = authorizer.checkPayee(
+        Function<ReversalRequest, Validation> check = request -> {
+            Validation payee = authorizer.checkPayee(
                     request.credential(), request.signedSpend().spend());
-            return refusal == null && !completer.isWritable() ? RefusalCode.UNAVAILABLE : refusal;
+            return payee instanceof Validation.Refused
+                    ? payee
+                    : Validation.require(completer.isWritable(), RefusalCode.UNAVAILABLE);
         };
         Function<ReversalRequest, PublicKey> clients =
                 request -> request.credential().merchant();
@@ -118,7 +121,7 @@ public final class ReversalService {
         completionLimiter.serveRequests(
                 requests,
                 _ -> connectionId,
-                _ -> completer.hasSpareCapacity() ? null : RefusalCode.UNAVAILABLE,
+                _ -> Validation.require(completer.hasSpareCapacity(), RefusalCode.UNAVAILABLE),
                 requireOwnerSignatures(CompletionRequest::signedSpend, this::queueVoidedSpends),
                 callback);
     }

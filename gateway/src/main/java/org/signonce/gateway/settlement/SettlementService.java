@@ -13,6 +13,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -70,16 +71,16 @@ public final class SettlementService {
     }
 
     public void refundPayments(List<RefundRequest> requests, Consumer<List<SettlementOutcome>> callback) {
-        Function<RefundRequest, @Nullable RefusalCode> check =
+        Function<RefundRequest, Validation> check =
                 request -> request.credential().isMerchantWide()
                         ? authorizer.checkPayee(request.credential(), request.spend())
-                        : RefusalCode.UNAUTHENTICATED;
+                        : Validation.ofRefusal(RefusalCode.UNAUTHENTICATED);
         orderLimiter.serveRequests(
                 requests, request -> request.credential().merchant(), check, this::submitRefunds, callback);
     }
 
     public void getPaymentStatuses(List<StatusRequest> requests, Consumer<List<SettlementOutcome>> callback) {
-        Function<StatusRequest, @Nullable RefusalCode> check =
+        Function<StatusRequest, Validation> check =
                 request -> authorizer.checkPayee(request.credential(), request.spend());
         RequestLimiter.Work<StatusRequest> work = (admitted, onAnswered) ->
                 fetchStatuses(admitted.stream().map(StatusRequest::spend).toList(), onAnswered);

@@ -16,6 +16,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.runtime.Cancellable;
@@ -136,21 +137,22 @@ final class ValidationQueue {
         @Nullable RefusalCode[] refusals = new RefusalCode[payments.size()];
         for (int index = 0; index < refusals.length; index++) {
             Payment payment = payments.get(index);
-            refusals[index] = VoteRequest.hasProofs(payment) ? validator.checkLocks(payment) : checkKnownLocks(payment);
+            refusals[index] = Validation.toRefusalCode(
+                    VoteRequest.hasProofs(payment) ? validator.checkLocks(payment) : checkKnownLocks(payment));
         }
         SpendValidator.checkOwnerSignatures(
                 payments.stream().map(Payment::signedSpend).toList(), refusals);
         return refusals;
     }
 
-    private @Nullable RefusalCode checkKnownLocks(Payment payment) {
+    private Validation checkKnownLocks(Payment payment) {
         Spend spend = payment.spend();
-        RefusalCode refusal = null;
-        for (int index = 0; index < spend.inputs().size() && refusal == null; index++) {
-            refusal = validator.checkLock(
+        Validation validation = Validation.VALID;
+        for (int index = 0; index < spend.inputs().size() && validation instanceof Validation.Valid; index++) {
+            validation = validator.checkLock(
                     spend, spend.inputs().get(index), payment.locks().get(index).lock());
         }
-        return refusal;
+        return validation;
     }
 
     private Request takeNextRequest() {

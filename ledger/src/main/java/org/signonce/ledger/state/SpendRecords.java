@@ -13,6 +13,7 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
@@ -49,9 +50,9 @@ final class SpendRecords {
             if (lock == null) {
                 return Outcome.UNKNOWN_LOCK;
             }
-            RefusalCode refusal = SpendValidator.checkInput(
+            Validation validation = SpendValidator.checkInput(
                     spend, input, lock.terms().owner(), lock.terms().committeeId(), lock.amount());
-            if (refusal != null) {
+            if (validation instanceof Validation.Refused(RefusalCode refusal)) {
                 return Outcome.fromRefusal(refusal);
             }
             inputLocks.add(lock);

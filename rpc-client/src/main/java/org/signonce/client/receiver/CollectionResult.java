@@ -1,11 +1,27 @@
 package org.signonce.client.receiver;
 
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 
 /** How the collection of votes for one request ended. */
 public sealed interface CollectionResult<T extends CertificateRequest> {
     T request();
+
+    default Payment getPayment() {
+        return request().getPayment();
+    }
+
+    /** Returns the certificate, or null if the request is refused. */
+    default @Nullable Certificate getCertificate() {
+        return this instanceof Certified<T> certified ? certified.certificate() : null;
+    }
+
+    /** Returns the code of the refusal, or null if the request is certified. */
+    default @Nullable RefusalCode getRefusal() {
+        return this instanceof Refused<T> refused ? refused.code() : null;
+    }
 
     record Certified<T extends CertificateRequest>(T request, Certificate certificate) implements CollectionResult<T> {}
 

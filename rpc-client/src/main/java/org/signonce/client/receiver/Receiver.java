@@ -20,6 +20,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -60,9 +61,18 @@ public final class Receiver {
     /** The time rule at one instant. */
     @FunctionalInterface
     public interface TimeCheck {
-        /** Returns null if {@code payment} may be accepted at that instant. */
-        @Nullable
-        RefusalCode checkPayment(Payment payment);
+        /** Checks that {@code payment} may be accepted at that instant. */
+        Validation validatePayment(Payment payment);
+
+        /**
+         * Returns null if {@code payment} may be accepted at that instant.
+         *
+         * @deprecated use {@link #validatePayment}
+         */
+        @Deprecated
+        default @Nullable RefusalCode checkPayment(Payment payment) {
+            return Validation.toRefusalCode(validatePayment(payment));
+        }
     }
 
     public Receiver(Environment environment, NetworkDirectory directory, ReceiverOptions options) {
@@ -109,23 +119,23 @@ public final class Receiver {
     }
 
     /**
-     * Returns null if the committee of {@code spend} is known, meets the floors on 2k - n, and has enough unconvicted
+     * Checks that the committee of {@code spend} is known, meets the floors on 2k - n, and has enough unconvicted
      * members for {@code extraVotes}. A spend to its owner is exempt from the floors, so that funds can leave a weak
      * committee. The refusal of an unknown committee is retryable while the ledger cannot be asked.
      *
      * <p>Convictions do not lower 2k - n: a certificate of k unconvicted members shares that many with any other.
      */
-    public @Nullable RefusalCode checkCommittee(Spend spend, int extraVotes) {
+    public Validation checkCommittee(Spend spend, int extraVotes) {
         Committee committee = registry.findCommittee(spend.committeeId());
         if (committee == null) {
-            return registry.isCurrent() ? RefusalCode.UNKNOWN_COMMITTEE : RefusalCode.UNAVAILABLE;
+            return Validation.ofRefusal(registry.isCurrent() ? RefusalCode.UNKNOWN_COMMITTEE : RefusalCode.UNAVAILABLE);
         }
         boolean isBelowFloor = committee.getQuorumOverlap() < Math.max(minQuorumOverlap, registry.getMinQuorumOverlap())
                 && !spend.payee().key().equals(spend.owner());
         int unconvictedCount = committee.size() - Integer.bitCount(registry.getConvictedMask(committee));
-        return isBelowFloor || committee.threshold() + extraVotes > unconvictedCount
-                ? RefusalCode.INSUFFICIENT_VOTES
-                : null;
+        return Validation.require(
+                !isBelowFloor && committee.threshold() + extraVotes <= unconvictedCount,
+                RefusalCode.INSUFFICIENT_VOTES);
     }
 
     /**
@@ -137,21 +147,21 @@ public final class Receiver {
     public TimeCheck createTimeCheck(long backlogAgeMillis) {
         OptionalLong boundMillis = timeBound.getBoundMillis();
         if (boundMillis.isEmpty()) {
-            return _ -> RefusalCode.NO_TIME_BOUND;
+            return _ -> Validation.ofRefusal(RefusalCode.NO_TIME_BOUND);
         }
         long horizonMillis = boundMillis.getAsLong() + directory.parameters().acceptMarginMillis() + backlogAgeMillis;
         long wallClockExcessMillis = timeBound.getWallClockExcessMillis();
         return payment -> {
             long fallbackTimeMillis = payment.getEarliestFallbackTimeMillis();
             if (horizonMillis < fallbackTimeMillis) {
-                return null;
+                return Validation.VALID;
             }
             if (horizonMillis - wallClockExcessMillis >= fallbackTimeMillis) {
-                return RefusalCode.LOCK_EXPIRED;
+                return Validation.ofRefusal(RefusalCode.LOCK_EXPIRED);
             }
             // Only a step of the wall clock stands in the way, and a fresh answer will undo it.
             timePoller.refreshBound();
-            return RefusalCode.NO_TIME_BOUND;
+            return Validation.ofRefusal(RefusalCode.NO_TIME_BOUND);
         };
     }
 
@@ -167,21 +177,26 @@ public final class Receiver {
             Duration timeout,
             Consumer<CollectionResult<CertificateRequest>> callback) {
         CertificateRequest request = new SingleRequest(payment);
-        Supplier<@Nullable RefusalCode> check = () -> {
-            RefusalCode refusal = createTimeCheck(backlogAgeMillis.getAsLong()).checkPayment(payment);
-            return refusal == null ? checkCommittee(payment.spend(), 0) : refusal;
+        Supplier<Validation> check = () -> {
+            Validation time = createTimeCheck(backlogAgeMillis.getAsLong()).validatePayment(payment);
+            return time instanceof Validation.Refused ? time : checkCommittee(payment.spend(), 0);
         };
-        RefusalCode termsRefusal = terms.checkSpend(payment.spend());
-        RefusalCode refusal = termsRefusal == null ? check.get() : termsRefusal;
-        if (refusal != null) {
+        Validation validation =
+                terms.checkSpend(payment.spend()) instanceof Validation.Refused refused ? refused : check.get();
+        if (validation instanceof Validation.Refused(RefusalCode refusal)) {
             environment.execute(() -> callback.accept(new CollectionResult.Refused<>(request, refusal, 0)));
             return;
         }
-        collectCertificates(List.of(request), CollectionPurpose.ACCEPTANCE, timeout, results -> {
-            RefusalCode lateRefusal = check.get();
-            callback.accept(
-                    lateRefusal == null ? results.getFirst() : new CollectionResult.Refused<>(request, lateRefusal, 0));
-        });
+        collectCertificates(
+                List.of(request),
+                CollectionPurpose.ACCEPTANCE,
+                timeout,
+                results -> callback.accept(
+                        switch (check.get()) {
+                            case Validation.Valid _ -> results.getFirst();
+                            case Validation.Refused(RefusalCode code) ->
+                                new CollectionResult.Refused<>(request, code, 0);
+                        }));
     }
 
     /**

@@ -28,4 +28,13 @@ public record ReceiverOptions(
         Arguments.requireInRange("minQuorumOverlap", minQuorumOverlap, 1, Committee.MAX_SIZE);
         trustedGateways = List.copyOf(trustedGateways);
     }
+
+    /** Creates options under which only the network's floor on 2k - n applies. */
+    public ReceiverOptions(
+            boolean askAllGuarantors,
+            int minHedgeDelayMillis,
+            int maxHedgeDelayMillis,
+            List<Endpoint> trustedGateways) {
+        this(askAllGuarantors, minHedgeDelayMillis, maxHedgeDelayMillis, trustedGateways, 1);
+    }
 }

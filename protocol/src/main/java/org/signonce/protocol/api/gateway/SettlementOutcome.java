@@ -45,6 +45,11 @@ public record SettlementOutcome(
         }
     }
 
+    /** Creates an outcome whose paid and owed amounts are 0. */
+    public SettlementOutcome(State state, @Nullable RefusalCode refusal, long refundedAmount) {
+        this(state, refusal, 0, refundedAmount, 0);
+    }
+
     public static SettlementOutcome ofState(State state) {
         return new SettlementOutcome(state, null, 0, 0, 0);
     }

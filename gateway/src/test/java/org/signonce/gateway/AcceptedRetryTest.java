@@ -1,0 +1,167 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.gateway.GatewayFixture.PRICE;
+import static org.signonce.gateway.GatewayFixture.TIMEOUT_MILLIS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.runtime.rpc.CallResult;
+
+/** The retry of an accepted payment is accepted, also by another group, when a new payment would be refused. */
+class AcceptedRetryTest {
+    private static final int OTHER_GROUP = 3;
+
+    private final GatewayFixture fixture = new GatewayFixture(141, Map.of(), 2);
+    private final Payer payer = fixture.createPayer(0, GatewayFixture.ACCEPT_MARGIN_MILLIS + 30_000);
+    private final Payment payment = payer.signPayment();
+
+    enum Cause {
+        FORGOTTEN_SPEND(RefusalCode.CONFLICT),
+        EXPIRED_LOCK(RefusalCode.LOCK_EXPIRED),
+        CONVICTIONS(RefusalCode.INSUFFICIENT_VOTES),
+        RAISED_FLOOR(RefusalCode.INSUFFICIENT_VOTES),
+        REPLACED_REVERSAL_KEY(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+
+        final RefusalCode refusal;
+
+        Cause(RefusalCode refusal) {
+            this.refusal = refusal;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void retryIsAcceptedUntilItIsReversed(Cause cause) {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        applyCause(cause);
+
+        assertThat(submitAt(OTHER_GROUP, payer.signPayment()).refusal()).isEqualTo(cause.refusal);
+        assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        SignedSpend forged = new SignedSpend(
+                payment.spend(), payer.signPayment().signedSpend().signature());
+        assertThat(submitAt(OTHER_GROUP, new Payment(forged, payment.locks())).refusal())
+                .isEqualTo(RefusalCode.INVALID_SIGNATURE);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
+
+        assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment))
+                        .isReversed())
+                .isTrue();
+        assertThat(submitAt(OTHER_GROUP, payment).refusal()).isEqualTo(RefusalCode.REVERSED);
+    }
+
+    @Test
+    void claimIsAcceptedAgainOnlyIfAGatewayHasSubmittedIt() {
+        Payment accepted = payer.signConflict(payment);
+        Payment submittedByOwner = payer.signConflict(payment);
+        assertThat(submitCertificate(payment)).isEqualTo(Outcome.SETTLED);
+        assertThat(submitAt(0, accepted)).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(submitCertificate(submittedByOwner)).isEqualTo(Outcome.CLAIMED);
+        applyCause(Cause.FORGOTTEN_SPEND);
+
+        assertThat(fixture.getSpendStatus(accepted).certificate().outcome()).isEqualTo(Outcome.CLAIMED);
+        assertThat(submitAt(OTHER_GROUP, accepted)).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(submitAt(OTHER_GROUP, submittedByOwner).isAccepted()).isFalse();
+    }
+
+    @Test
+    void retryIsPendingAndARaceIsRefusedInTimeWhileTheLedgerIsSilent() {
+        silenceLedger(new ArrayList<>());
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        applyCause(Cause.FORGOTTEN_SPEND);
+
+        assertThat(submitAt(1, payment)).isEqualTo(PaymentOutcome.PENDING);
+        long startMillis = fixture.getNowMillis();
+        assertThat(submitAt(1, payer.signConflict(payment)).refusal()).isEqualTo(RefusalCode.CONFLICT);
+        assertThat(fixture.getNowMillis() - startMillis).isLessThan(TIMEOUT_MILLIS * 2 / 3);
+    }
+
+    @Test
+    void racesOccupyTwoLedgerCallsAndNoAdmissionCapacity() {
+        List<Integer> querySizes = new ArrayList<>();
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        silenceLedger(querySizes);
+        List<PaymentRequest> races = Stream.generate(
+                        () -> fixture.createRequest(payer.signConflict(payment)).withTimeoutMillis(4_000))
+                .limit(250)
+                .toList();
+        List<PaymentOutcome> outcomes = new ArrayList<>();
+
+        races.forEach(race -> fixture.gateways[0].getPaymentService().submitPayment(1, race, outcomes::add));
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("payments_in_flight", 0);
+        fixture.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(outcomes).hasSize(races.size()).containsOnly(PaymentOutcome.ofRefusal(RefusalCode.CONFLICT));
+        assertThat(querySizes).containsExactly(LedgerMethods.MAX_QUERY_ITEMS, LedgerMethods.MAX_QUERY_ITEMS);
+    }
+
+    private void applyCause(Cause cause) {
+        switch (cause) {
+            case FORGOTTEN_SPEND -> fixture.setBehavior(Behavior.FALSE_REFUSALS, 0, 1, 2, 3, 4);
+            case EXPIRED_LOCK -> fixture.runBatches(30);
+            case CONVICTIONS -> {
+                Payment first = payer.signPayment();
+                fixture.watchtowers
+                        .getFirst()
+                        .evidence
+                        .addAll(Evidence.extract(
+                                fixture.keys.certify(first, 0, 1, 2),
+                                fixture.keys.certify(payer.signConflict(first), 0, 1, 2)));
+            }
+            case RAISED_FLOOR -> {
+                Committee wide = new Committee(1, fixture.keys.committee.operators(), 4);
+                fixture.submitOperation(new Operation.RegisterCommittee(wide), fixture.keys.issuerKey);
+                fixture.submitOperation(new Operation.SetMinQuorumOverlap(3), fixture.keys.issuerKey);
+            }
+            case REPLACED_REVERSAL_KEY ->
+                fixture.submitOperation(
+                        new Operation.RegisterReversalKey(
+                                fixture.keys.createKey().getPublicKey()),
+                        fixture.merchant);
+        }
+        fixture.runBatches(4);
+    }
+
+    /** Replaces the ledger by processes that record the size of each query for spends and never answer it. */
+    private void silenceLedger(List<Integer> querySizes) {
+        fixture.stopLedger();
+        fixture.ledgerMachines.forEach(machine -> machine.boot()
+                .getNetwork()
+                .register(LedgerMethods.GET_SPEND_DETAILS, (_, spends, _) -> querySizes.add(spends.size())));
+        fixture.runBatches(3);
+    }
+
+    private Outcome submitCertificate(Payment certified) {
+        return fixture.simulation
+                .<CallResult<List<Decision>>>await(callback ->
+                        fixture.ledger.submitCertificates(List.of(fixture.keys.certify(certified, 0, 3, 4)), callback))
+                .getOrThrow()
+                .getFirst()
+                .outcome();
+    }
+
+    private PaymentOutcome submitAt(int gatewayIndex, Payment submitted) {
+        return fixture.submitPayment(gatewayIndex, fixture.createRequest(submitted));
+    }
+}
