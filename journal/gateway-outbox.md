@@ -47,3 +47,10 @@ one operator's outage would then fill that outbox and block every honest reversa
 loss, destroyed disk, power loss of all three), and compares the final ledger balances with what the terminal saw. 300
 seeds of random crashes, pauses, partitions and message faults passed (`-Dsignonce.gateway.seeds=300`). It found one
 defect: segments released just before a crash stayed on disk until the next payment.
+
+## An overloaded ledger
+
+One receipt used to reopen the whole window of 256 calls, and overload counted as a stall, so the peers submitted the same entries too. In
+the simulation, whose ledger takes 40 submissions a second, gateways sent about 50 refused calls per accepted one and starved reversals.
+A smaller window alone would still need 15 s for 600 bundles. The window now halves on overload, and waiting entries are merged into
+submissions of up to 64 KiB while it is reduced. Without overload nothing is decoded again.

@@ -78,6 +78,8 @@ final class GatewayFixture {
     final GatewayCredential terminal;
     final GatewayClient client;
     final LedgerClient ledger;
+    /** Applies from the next {@link #startLedger}. */
+    LedgerConfig ledgerConfig = LedgerConfig.createDefault();
 
     private final GatewayConfig config;
 
@@ -220,13 +222,7 @@ final class GatewayFixture {
 
     void startLedger() {
         for (SimulatedMachine machine : ledgerMachines) {
-            new LedgerNode(
-                            machine.boot(),
-                            LedgerConfig.createDefault(),
-                            directory,
-                            keys.ledgerKey,
-                            machine.getEndpoint())
-                    .start();
+            new LedgerNode(machine.boot(), ledgerConfig, directory, keys.ledgerKey, machine.getEndpoint()).start();
         }
     }
 

@@ -270,6 +270,26 @@ class GatewayReversalTest {
         assertThat(getStatus(fixture.terminal).state()).isEqualTo(State.CONFIRMED);
     }
 
+    @Test
+    void anonymousCompletionsStopAtABacklogAndReversalsDoNot() {
+        Payer owner = fixture.createPayer();
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1, 2);
+        SettlementOutcome outcome = null;
+        for (int count = 0; count < 300; count++) {
+            Payment voided = owner.signPayment();
+            fixture.submitOperation(
+                    new Operation.Reverse(voided.spend()), fixture.secrets.reversalKey(), Outcome.VOIDED);
+            outcome = complete(voided);
+        }
+
+        assertThat(outcome.refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
+        assertThat((int) fixture.gateways[1].getStatus().get("completion_entries"))
+                .isBetween(128, 200);
+        assertThat(fixture.reversePayment(1, new ReversalRequest(fixture.terminal, payment))
+                        .state())
+                .isEqualTo(State.VOIDED);
+    }
+
     private SettlementOutcome complete(Payment voided) {
         List<CompletionRequest> requests = List.of(new CompletionRequest(voided.signedSpend(), List.of()));
         return fixture.awaitOutcome(

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.ledger.LedgerConfig;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.Payment;
@@ -18,6 +20,7 @@ import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /** What a gateway does with the ledger's decisions on its certificates. */
@@ -46,6 +49,33 @@ class LedgerReceiptTest {
 
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
         assertThat(fixture.gateways[0].getStatus()).containsEntry("outbox_entries", 0);
+    }
+
+    /** The ledger takes one submission of each connection at a time. */
+    @Test
+    void backlogOfSmallBundlesDrainsThroughAnOverloadedLedgerInFewCalls() {
+        int paymentCount = 900;
+        Payer payer = fixture.createPayer();
+        fixture.stopLedger();
+        for (int index = 0; index < paymentCount; index++) {
+            assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        }
+        AtomicInteger refusedCount = new AtomicInteger();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.reply() instanceof CallResult.Failure<?> failure && failure.code() == ErrorCode.OVERLOADED) {
+                refusedCount.incrementAndGet();
+            }
+        });
+
+        fixture.ledgerConfig = new LedgerConfig(0, 2 << 10, 0, 0);
+        fixture.startLedger();
+        fixture.runBatches(3);
+
+        assertThat(fixture.gateways)
+                .allSatisfy(gateway -> assertThat(gateway.getStatus()).containsEntry("outbox_entries", 0));
+        assertThat(refusedCount.get()).isBetween(1, paymentCount / 2);
+        fixture.runBatches(2);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(paymentCount * PRICE);
     }
 
     /** Each claim is accepted by two gateways, and the ledger's outage makes the peers submit their copies too. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -18,6 +19,7 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 
 /** The floors on 2k - n and the merchant's demand for extra votes. The committee is 3-of-5. */
 class QuorumFloorTest {
@@ -50,6 +52,22 @@ class QuorumFloorTest {
         fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
         fixture.runBatches(3);
         assertThat(fixture.getBalance(payer.key)).isEqualTo(2 * PRICE);
+    }
+
+    @Test
+    void transferBelowAFloorIsSettledButNotAccepted() {
+        GatewayFixture fixture = new GatewayFixture(113, Map.of("min_quorum_overlap", 3));
+        LockTerms terms = new LockTerms(
+                fixture.keys.createKey().getPublicKey(),
+                0,
+                fixture.simulation.getWallMillis() + GatewayFixture.LOCK_LIFETIME_MILLIS);
+        Payment transfer = fixture.createPayer().signPayment(new Payee.NewLock(terms));
+
+        assertThat(fixture.submitPayment(0, PaymentRequest.ofWallet(transfer, 300)))
+                .isEqualTo(PaymentOutcome.PENDING);
+
+        fixture.runBatches(1);
+        assertThat(fixture.getSpendStatus(transfer).certificate().outcome()).isEqualTo(Outcome.SETTLED);
     }
 
     @Test

@@ -1,10 +1,8 @@
 package org.signonce.protocol;
 
-import java.util.Objects;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The result of checking one spend or request. The instances are shared, so a check allocates nothing. */
@@ -16,11 +14,11 @@ public sealed interface Validation {
     record Refused(RefusalCode code) implements Validation {
         private static final Map<RefusalCode, Refused> BY_CODE = new EnumMap<>(RefusalCode.class);
 
-static {
-for (RefusalCode code : RefusalCode.values()) {
-BY_CODE.put(code, new Refused(code));
-}
-}
+        static {
+            for (RefusalCode code : RefusalCode.values()) {
+                BY_CODE.put(code, new Refused(code));
+            }
+        }
     }
 
     static Validation ofRefusal(RefusalCode code) {

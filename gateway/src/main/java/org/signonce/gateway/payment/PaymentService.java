@@ -155,7 +155,11 @@ public final class PaymentService {
         if (credential != null && recentSpends.isPaymentIdTaken(spend)) {
             return Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
         }
-        if (receiver.checkCommittee(spend, extraVotes) instanceof Validation.Refused refused) {
+        // A transfer cannot be reversed, so a refusal for a floor would strand the coins of one that already has votes.
+        Validation committee = credential == null
+                ? receiver.checkMembers(spend, extraVotes)
+                : receiver.checkCommittee(spend, extraVotes);
+        if (committee instanceof Validation.Refused refused) {
             return refused;
         }
         AdmissionControl.Permit permit = admission.tryAdmit(request, connectionId, nowMillis);
@@ -297,7 +301,9 @@ public final class PaymentService {
             PaymentOutcome outcome = PaymentOutcome.PENDING;
             if (recentSpends.isReversed(attempt.getPayment().spend())) {
                 outcome = PaymentOutcome.ofRefusal(RefusalCode.REVERSED);
-            } else if (isDurable && timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Valid) {
+            } else if (isDurable
+                    && receiver.checkFloors(attempt.getPayment().spend()) instanceof Validation.Valid
+                    && timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Valid) {
                 outcome = attempt.getAcceptedOutcome();
             }
             finishAttempt(attempt, outcome, true, nowMillis);

@@ -1,7 +1,6 @@
 package org.signonce.gateway.settlement;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -18,27 +17,22 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.metrics.Counter;
-import org.signonce.runtime.rpc.CallResult;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Submits the certificate outbox to the ledger, oldest entry first, and releases an entry once all its decisions are final. */
 public final class CertificateSubmitter implements Outbox.Processor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CertificateSubmitter.class);
-    private static final int MAX_CALLS_PER_PARTITION = 256;
-
     private static final Duration RESUBMISSION_DELAY = Duration.ofSeconds(1);
 
     private final Environment environment;
     private final NetworkId networkId;
     private final RecentSpends recentSpends;
-    private final LedgerClient ledger;
     private final Outbox outbox;
-    private final List<PartitionQueue> queues = new ArrayList<>();
+    private final List<PartitionSubmitter> submitters = new ArrayList<>();
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
 
     /** {@code ledger} must make one attempt per call. */
@@ -51,25 +45,23 @@ public final class CertificateSubmitter implements Outbox.Processor {
         this.networkId = directory.parameters().networkId();
         this.recentSpends = recentSpends;
         this.environment = environment;
-        this.ledger = ledger;
         this.outbox = outbox;
         // An alert on the increase of a counter misses the first claim unless the series starts at zero.
         decisionCounters.put(Outcome.CLAIMED, createDecisionCounter(Outcome.CLAIMED));
         for (int partition = 0; partition < directory.ledgerPartitions().size(); partition++) {
-            queues.add(new PartitionQueue(partition));
+            submitters.add(
+                    new PartitionSubmitter(environment, networkId, ledger, outbox, partition, this::handleDecisions));
         }
     }
 
     @Override
     public void processEntry(OutboxEntry entry) {
-        PartitionQueue queue = queues.get(entry.getRoute());
-        queue.entries.addLast(entry);
-        queue.submitEntries();
+        submitters.get(entry.getRoute()).addEntry(entry);
     }
 
     @Override
     public boolean isStalled() {
-        return queues.stream().anyMatch(queue -> queue.isFailing);
+        return submitters.stream().anyMatch(PartitionSubmitter::isFailing);
     }
 
     /** Returns whether submitting the same certificate again could never have another outcome. */
@@ -96,13 +88,13 @@ public final class CertificateSubmitter implements Outbox.Processor {
         };
     }
 
-    private void handleReceipt(OutboxEntry entry, byte[] bundle, Receipt receipt) {
-        Optional<Outcome> provisional = receipt.decisions().stream()
+    private void handleDecisions(OutboxEntry entry, byte[] bundle, List<Decision> decisions) {
+        Optional<Outcome> provisional = decisions.stream()
                 .map(Decision::outcome)
                 .filter(outcome -> !isFinal(outcome))
                 .findFirst();
         if (provisional.isEmpty()) {
-            countDecisions(entry.getRoute(), bundle, receipt);
+            countDecisions(entry.getRoute(), bundle, decisions);
             outbox.release(entry);
         } else {
             environment
@@ -118,11 +110,11 @@ public final class CertificateSubmitter implements Outbox.Processor {
     }
 
     /** A hedged payment or a takeover brings several receipts for one certificate. A claim counts once all the same. */
-    private void countDecisions(int partition, byte[] bundle, Receipt receipt) {
+    private void countDecisions(int partition, byte[] bundle, List<Decision> decisions) {
         List<SignedSpend> spends = null;
         int refusedCount = 0;
-        for (int index = 0; index < receipt.decisions().size(); index++) {
-            Decision decision = receipt.decisions().get(index);
+        for (int index = 0; index < decisions.size(); index++) {
+            Decision decision = decisions.get(index);
             Counter counter = decisionCounters.computeIfAbsent(decision.outcome(), this::createDecisionCounter);
             if (decision.outcome() == Outcome.CLAIMED) {
                 spends = spends == null ? CertificateBundle.readSpends(new ByteReader(networkId, bundle)) : spends;
@@ -134,10 +126,10 @@ public final class CertificateSubmitter implements Outbox.Processor {
         }
         if (refusedCount > 0) {
             LOGGER.error(
-                    "ledger partition {} refused {} certificates of submission {}",
+                    "ledger partition {} refused {} certificates of bundle {}",
                     partition,
                     refusedCount,
-                    receipt.submissionHash());
+                    Receipt.hashSubmission(networkId, bundle));
         }
     }
 
@@ -149,64 +141,5 @@ public final class CertificateSubmitter implements Outbox.Processor {
                         "Certificates with a ledger receipt, by the ledger's decision.",
                         "outcome",
                         outcome.getExternalName());
-    }
-
-    /** The entries of one partition. After a failure, one call at a time probes it. */
-    private final class PartitionQueue {
-        private final int partition;
-        private final ArrayDeque<OutboxEntry> entries = new ArrayDeque<>();
-        private final Backoff backoff =
-                new Backoff(Duration.ofMillis(20), Duration.ofMillis(500), environment.getRandom());
-        private int callCount;
-        private boolean isFailing;
-        private boolean isBackingOff;
-
-        PartitionQueue(int partition) {
-            this.partition = partition;
-        }
-
-        void submitEntries() {
-            while (!isBackingOff && !entries.isEmpty() && callCount < (isFailing ? 1 : MAX_CALLS_PER_PARTITION)) {
-                OutboxEntry entry = entries.removeFirst();
-                callCount++;
-                outbox.readPayload(
-                        entry,
-                        bundle ->
-                                ledger.submitBundle(partition, bundle, result -> handleResult(entry, bundle, result)));
-            }
-        }
-
-        private void handleResult(OutboxEntry entry, byte[] bundle, CallResult<Receipt> result) {
-            callCount--;
-            switch (result) {
-                case CallResult.Success<Receipt>(Receipt receipt) -> {
-                    isFailing = false;
-                    backoff.reset();
-                    handleReceipt(entry, bundle, receipt);
-                }
-                case CallResult.Failure<Receipt> failure -> retryLater(entry, failure);
-            }
-            submitEntries();
-        }
-
-        private void retryLater(OutboxEntry entry, CallResult.Failure<Receipt> failure) {
-            if (!isFailing) {
-                LOGGER.warn("submission to ledger partition {} failed: {}", partition, failure);
-            }
-            // An entry that the ledger rejects as a whole is kept, but must not block the others.
-            if (failure.code().isRetryable()) {
-                entries.addFirst(entry);
-            } else {
-                entries.addLast(entry);
-            }
-            isFailing = true;
-            if (!isBackingOff) {
-                isBackingOff = true;
-                environment.schedule(backoff.nextDelay(), () -> {
-                    isBackingOff = false;
-                    submitEntries();
-                });
-            }
-        }
     }
 }

@@ -45,6 +45,11 @@ final class CompletionQueue {
         return newTasks.isEmpty() && unanswered.tasks.isEmpty() && contested.tasks.isEmpty();
     }
 
+    /** Returns the number of entries that await a round, without the contested ones, which delay no other. */
+    int getBacklogCount() {
+        return newTasks.size() + unanswered.tasks.size();
+    }
+
     void addEntry(OutboxEntry entry) {
         newTasks.addLast(new Task(entry, null, 0));
     }

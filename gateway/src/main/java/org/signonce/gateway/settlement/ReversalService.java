@@ -121,7 +121,9 @@ public final class ReversalService {
         completionLimiter.serveRequests(
                 requests,
                 _ -> connectionId,
-                _ -> Validation.require(completer.hasSpareCapacity(), RefusalCode.UNAVAILABLE),
+                request -> Validation.require(
+                        completer.hasSpareCapacity(request.signedSpend().spend().committeeId()),
+                        RefusalCode.UNAVAILABLE),
                 requireOwnerSignatures(CompletionRequest::signedSpend, this::queueVoidedSpends),
                 callback);
     }

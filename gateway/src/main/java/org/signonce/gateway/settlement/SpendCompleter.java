@@ -41,6 +41,9 @@ public final class SpendCompleter implements Outbox.Processor {
     private static final int SPENDS_PER_ROUND = 256;
     private static final int MAX_ABANDONED_PER_INTERVAL = 1_024;
 
+    /** Anyone can void spends to an account of their own, so such requests are refused behind this many entries. */
+    private static final int MAX_ANONYMOUS_BACKLOG = 128;
+
     private static final int MAX_REMEMBERED_SPENDS = 1 << 15;
 
     private final Environment environment;
@@ -97,9 +100,12 @@ public final class SpendCompleter implements Outbox.Processor {
         return outbox.isWritable();
     }
 
-    /** Returns whether there is capacity for work that anonymous callers ask for, which must not block reversals. */
-    boolean hasSpareCapacity() {
-        return outbox.isWritable() && !outbox.isHalfFull();
+    /** Returns whether there is capacity for work that anonymous callers ask for, which must not delay reversals. */
+    boolean hasSpareCapacity(int committeeId) {
+        CommitteeWorker worker = workersByCommittee.get(committeeId);
+        return outbox.isWritable()
+                && !outbox.isHalfFull()
+                && (worker == null || worker.queue.getBacklogCount() < MAX_ANONYMOUS_BACKLOG);
     }
 
     /** Queues spends whose reversal has a receipt. {@code callback} learns whether all are durable on two gateways. */

@@ -118,23 +118,37 @@ public final class Receiver {
         return registry;
     }
 
-    /**
-     * Checks that the committee of {@code spend} is known, meets the floors on 2k - n, and has enough unconvicted
-     * members for {@code extraVotes}. A spend to its owner is exempt from the floors, so that funds can leave a weak
-     * committee. The refusal of an unknown committee is retryable while the ledger cannot be asked.
-     *
-     * <p>Convictions do not lower 2k - n: a certificate of k unconvicted members shares that many with any other.
-     */
+    /** Applies {@link #checkMembers} and {@link #checkFloors}. */
     public Validation checkCommittee(Spend spend, int extraVotes) {
+        return checkMembers(spend, extraVotes) instanceof Validation.Refused refused ? refused : checkFloors(spend);
+    }
+
+    /**
+     * Checks that the committee of {@code spend} is known and has enough unconvicted members for {@code extraVotes}. The
+     * refusal of an unknown committee is retryable while the ledger cannot be asked.
+     */
+    public Validation checkMembers(Spend spend, int extraVotes) {
         Committee committee = registry.findCommittee(spend.committeeId());
         if (committee == null) {
             return Validation.ofRefusal(registry.isCurrent() ? RefusalCode.UNKNOWN_COMMITTEE : RefusalCode.UNAVAILABLE);
         }
-        boolean isBelowFloor = committee.getQuorumOverlap() < Math.max(minQuorumOverlap, registry.getMinQuorumOverlap())
-                && !spend.payee().key().equals(spend.owner());
         int unconvictedCount = committee.size() - Integer.bitCount(registry.getConvictedMask(committee));
         return Validation.require(
-                !isBelowFloor && committee.threshold() + extraVotes <= unconvictedCount,
+                committee.threshold() + extraVotes <= unconvictedCount, RefusalCode.INSUFFICIENT_VOTES);
+    }
+
+    /**
+     * Checks that the committee of {@code spend} meets the floors on 2k - n. A spend to its owner is exempt, so that funds
+     * can leave a weak committee.
+     *
+     * <p>Convictions do not lower 2k - n: a certificate of k unconvicted members shares that many with any other.
+     */
+    public Validation checkFloors(Spend spend) {
+        Committee committee = registry.findCommittee(spend.committeeId());
+        int floor = Math.max(minQuorumOverlap, registry.getMinQuorumOverlap());
+        return Validation.require(
+                (committee != null && committee.getQuorumOverlap() >= floor)
+                        || spend.payee().key().equals(spend.owner()),
                 RefusalCode.INSUFFICIENT_VOTES);
     }
 

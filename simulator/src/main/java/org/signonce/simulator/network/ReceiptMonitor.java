@@ -1,6 +1,5 @@
 package org.signonce.simulator.network;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,15 +20,12 @@ import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.simulated.Message;
 
 /** Checks every receipt and header that leaves the ledger: decisions are final, and no range is paid twice. */
 final class ReceiptMonitor {
     private static final Set<Outcome> SPENDING_OUTCOMES =
             Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
-    private static final Duration OVERLOAD_MEMORY = Duration.ofMillis(2 * NetworkScenario.BATCH_INTERVAL_MILLIS);
 
     /** The decision on a certificate, and the time of its first receipt. */
     record DecidedSpend(Spend spend, Decision decision, long timeNanos) {}
@@ -42,7 +38,6 @@ final class ReceiptMonitor {
     private final Map<Long, BatchHeader> headers = new HashMap<>();
     private final Set<Hash> reversedSpendIds = new HashSet<>();
     private long sealedHeight;
-    private long overloadEndNanos;
 
     ReceiptMonitor(Testbed testbed, VoteMonitor votes) {
         this.testbed = testbed;
@@ -75,18 +70,7 @@ final class ReceiptMonitor {
         return sealedHeight;
     }
 
-    /** Returns whether the ledger has refused a gateway's certificates for overload within the last two batches. */
-    boolean isOverloaded() {
-        return testbed.simulation.getNowNanos() < overloadEndNanos;
-    }
-
     private void observeMessage(Message message) {
-        if (message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES)
-                && message.destination().organization().equals(Testbed.ACQUIRER)
-                && message.reply() instanceof CallResult.Failure<?> failure
-                && failure.code() == ErrorCode.OVERLOADED) {
-            overloadEndNanos = testbed.simulation.getNowNanos() + OVERLOAD_MEMORY.toNanos();
-        }
         message.findResponse(LedgerMethods.SUBMIT_CERTIFICATES)
                 .ifPresent(receipt ->
                         checkCertificates(message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES), receipt));

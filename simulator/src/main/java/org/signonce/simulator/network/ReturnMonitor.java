@@ -10,7 +10,6 @@ import org.signonce.protocol.Spend;
 /** Checks that the ledger has the reversal and the certificate of an honest shopper's failed tap in time. */
 final class ReturnMonitor {
     private static final Duration TWO_BATCHES = Duration.ofMillis(2 * NetworkScenario.BATCH_INTERVAL_MILLIS);
-    private static final int MAX_BACKLOG_SECONDS = 30;
 
     private final Testbed testbed;
     private final VoteMonitor votes;
@@ -55,18 +54,10 @@ final class ReturnMonitor {
 
     private void scheduleCheck(Payment payment, Duration deadline) {
         openDeadlineCount++;
-        testbed.simulation.schedule(deadline, () -> checkTap(payment, deadline, 0));
-    }
-
-    /** The deadline excludes the time that the ledger needs for a backlog, but that backlog must drain. */
-    private void checkTap(Payment payment, Duration deadline, int delaySeconds) {
-        if (!ledger.isReturned(payment.spend()) && ledger.isOverloaded() && delaySeconds < MAX_BACKLOG_SECONDS) {
-            testbed.counters.increment("failed_tap_backlog_seconds");
-            testbed.simulation.schedule(Duration.ofSeconds(1), () -> checkTap(payment, deadline, delaySeconds + 1));
-            return;
-        }
-        openDeadlineCount--;
-        testbed.counters.increment("failed_tap." + classifyTap(payment, deadline));
+        testbed.simulation.schedule(deadline, () -> {
+            openDeadlineCount--;
+            testbed.counters.increment("failed_tap." + classifyTap(payment, deadline));
+        });
     }
 
     private String classifyTap(Payment payment, Duration deadline) {
