@@ -3,7 +3,7 @@
 
 A case is a list of options joined by "+", such as "slow+silent+ask-all". Each one changes workloads/races.json, from
 which the cheating is removed unless the case has "races". With "no-races" only the races are removed.
-A number is the rate.
+A number is the rate. The journal's figures are from when that workload had a 3-of-5 committee.
 """
 
 import collections
