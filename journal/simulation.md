@@ -45,7 +45,7 @@ vote after a restart.
 - **Deadlines need a healthy network.** They apply from 15 s after the last fault or restart, since a lost call is repeated only
   after its timeout.
 
-Three mistakes of the simulation:
+Two mistakes of the simulation:
 
 - Traffic began before the wallets had locked their funds, and the faults often kept them from ever doing so. In 200 seeds with
   overload, 110,905 taps ended as `insufficient_funds` and 12,052 were sent. Only the counters showed it. With funded
@@ -53,10 +53,10 @@ Three mistakes of the simulation:
 - Seed 87 reported a late failed tap of a wallet on two devices. An operator had voted for it, and a failover then merged
   that record with an unacknowledged, conflicting one, so its refusal named no spend. That is the specified behavior. The monitor
   now accepts an unnamed conflict if that operator was really asked for a conflicting spend.
-- Seed 711 missed the deadline of a failed tap behind about 600 bundles from an outage. With the scenario's backlog limit of 2 kB the
-  ledger takes 40 bundles a second, and it took them at that rate throughout. The promised deadline excludes such a backlog, so the check now waits
-  while the ledger refuses certificates, for at most 30 s. The run also shows a weakness of the servers: gateways
-  sent about 50 refused submissions per accepted one, and left reversals one or two receipts a second.
+
+Seed 711 missed the deadline of a failed tap behind about 600 bundles from an outage. That was a defect of the servers: gateways sent
+about 50 refused submissions per accepted one, and left reversals one or two receipts a second. It was
+[fixed in the outbox](gateway-outbox.md), and the 15 s deadline is unchanged.
 
 Four of the eleven mutants in `RuleMutationTest` only falsify the ledger's answers, because a decorator cannot change what the
 ledger pays. They show that the monitor compares the right values, not that it would see every such defect.
