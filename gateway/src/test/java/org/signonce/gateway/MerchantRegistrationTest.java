@@ -6,6 +6,8 @@ import static org.signonce.gateway.GatewayFixture.PRICE;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,13 +19,18 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** A gateway takes only payments that it can reverse. */
 class MerchantRegistrationTest {
+    private static final int EXCHANGE_METHOD_ID = 416;
+
     private final GatewayFixture fixture = new GatewayFixture(91);
     private final Payer payer = fixture.createPayer();
     private final SigningKey merchant = fixture.keys.createKey();
@@ -42,6 +49,38 @@ class MerchantRegistrationTest {
             assertThat(submitAt(count % 3, signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
             fixture.simulation.runFor(Duration.ofMillis(40));
         }
+    }
+
+    /** Any account may register the acquirer's key, and each exchange between gateways carries all of them. */
+    @Test
+    void changesToALongListAreReadAndSharedAtALimitedRate() {
+        for (int chunk = 0; chunk < 40; chunk++) {
+            List<SignedOperation> operations = Stream.generate(() -> fixture.ledger.signOperation(
+                            new Operation.RegisterReversalKey(acquirerKey), fixture.keys.createKey()))
+                    .limit(200)
+                    .toList();
+            fixture.simulation
+                    .<CallResult<List<Decision>>>await(
+                            callback -> fixture.ledger.submitOperations(operations, callback))
+                    .getOrThrow();
+        }
+        fixture.runBatches(6);
+        AtomicInteger exchangeCount = new AtomicInteger();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.request().method().id() == EXCHANGE_METHOD_ID) {
+                exchangeCount.incrementAndGet();
+            }
+        });
+
+        for (int count = 0; count < 100; count++) {
+            fixture.submitOperation(new Operation.RegisterReversalKey(acquirerKey), fixture.keys.createKey());
+            fixture.simulation.runFor(Duration.ofMillis(100));
+        }
+
+        // Six directed pairs of gateways, once in 2 s.
+        assertThat(exchangeCount.get()).isBetween(6, 6 * 7);
+        fixture.runBatches(5);
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("registered_merchants", 8_101);
     }
 
     @ParameterizedTest

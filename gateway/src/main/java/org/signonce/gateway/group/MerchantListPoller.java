@@ -1,7 +1,9 @@
 package org.signonce.gateway.group;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.signonce.runtime.rpc.CallResult;
 final class MerchantListPoller {
     private static final long MIN_POLL_INTERVAL_MILLIS = 250;
     private static final long MAX_POLL_INTERVAL_MILLIS = 2_000;
+    private static final int ACCOUNTS_PER_MILLISECOND = 4;
 
     private final Environment environment;
     private final LedgerClient ledger;
@@ -85,7 +88,17 @@ final class MerchantListPoller {
             reportedHeight = page.sealedHeight();
             listener.onList(accounts, accounts.size() < maxAccountCount);
         }
-        environment.schedule(pollInterval, this::startPolling);
+        Duration delay =
+                isReportDue ? Collections.max(List.of(pollInterval, getPacingDelay(accounts.size()))) : pollInterval;
+        environment.schedule(delay, this::startPolling);
+    }
+
+    /**
+     * Returns the least time between two passes over {@code accountCount} accounts. Anyone can register the reversal key
+     * for accounts of their own and change them, so such passes must stay a small share of the event loop's time.
+     */
+    static Duration getPacingDelay(int accountCount) {
+        return Duration.ofMillis(accountCount / ACCOUNTS_PER_MILLISECOND);
     }
 
     private void requestPage(@Nullable PublicKey previousAccount, int limit, Consumer<ReversalKeyPage> onPage) {

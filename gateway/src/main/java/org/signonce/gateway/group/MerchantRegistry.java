@@ -40,6 +40,7 @@ public final class MerchantRegistry {
     private final Map<PublicKey, Merchant> merchantsByKey = new LinkedHashMap<>();
     private final ArrayDeque<Merchant> unsentLookups = new ArrayDeque<>();
     private Runnable changeListener = () -> {};
+    private boolean isNotificationScheduled;
     private int lookupCount;
 
     /** The result of a lookup. */
@@ -163,7 +164,18 @@ public final class MerchantRegistry {
     private void raiseChangeCount(Merchant merchant, long changeCount) {
         if (changeCount > merchant.changeCount) {
             merchant.changeCount = changeCount;
-            changeListener.run();
+            scheduleNotification();
+        }
+    }
+
+    /** The listener stores and sends all merchants. A change that a crash loses meanwhile is read from the ledger again. */
+    private void scheduleNotification() {
+        if (!isNotificationScheduled) {
+            isNotificationScheduled = true;
+            environment.schedule(MerchantListPoller.getPacingDelay(merchantsByKey.size()), () -> {
+                isNotificationScheduled = false;
+                changeListener.run();
+            });
         }
     }
 
