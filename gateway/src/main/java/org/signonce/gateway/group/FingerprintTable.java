@@ -27,11 +27,14 @@ final class FingerprintTable {
     record Page(long[] keysAndValues, long endSequence) {}
 
     private static final class Generation {
-        final long firstSequence;
+        long firstSequence;
         final BitSet localEntries = new BitSet();
         long[] keysAndValues;
 
-        /** An open-addressing index with linear probing. A slot holds an entry's index plus one. */
+        /**
+         * An open-addressing index with linear probing. A slot holds an entry's index plus one, and above it a tag from the
+         * key, so that a probe for an absent key rarely reads {@code keysAndValues}.
+         */
         int[] slots;
 
         int size;
@@ -44,7 +47,7 @@ final class FingerprintTable {
 
         long get(long key) {
             int slot = slots[findSlot(key)];
-            return slot == 0 ? ABSENT : keysAndValues[2 * slot - 1];
+            return slot == 0 ? ABSENT : keysAndValues[2 * (slot & getMask()) - 1];
         }
 
         void add(long key, long value, boolean isLocal) {
@@ -52,19 +55,41 @@ final class FingerprintTable {
                 keysAndValues = Arrays.copyOf(keysAndValues, 4 * size);
                 slots = new int[4 * size];
                 for (int index = 0; index < size; index++) {
-                    slots[findSlot(keysAndValues[2 * index])] = index + 1;
+                    addToIndex(keysAndValues[2 * index], index);
                 }
             }
             keysAndValues[2 * size] = key;
             keysAndValues[2 * size + 1] = value;
             localEntries.set(size, isLocal);
-            slots[findSlot(key)] = ++size;
+            addToIndex(key, size++);
+        }
+
+        /** Keeps the arrays, which are too large for the young generation of the heap. */
+        void reset(long newFirstSequence) {
+            firstSequence = newFirstSequence;
+            size = 0;
+            Arrays.fill(slots, 0);
+        }
+
+        private void addToIndex(long key, int entryIndex) {
+            slots[findSlot(key)] = getTag(key) | (entryIndex + 1);
+        }
+
+        private int getMask() {
+            return slots.length - 1;
+        }
+
+        private int getTag(long key) {
+            return (int) key & ~getMask();
         }
 
         private int findSlot(long key) {
-            int index = (int) key & (slots.length - 1);
-            while (slots[index] != 0 && keysAndValues[2 * slots[index] - 2] != key) {
-                index = (index + 1) & (slots.length - 1);
+            int mask = getMask();
+            int tag = getTag(key);
+            int index = (int) key & mask;
+            while (slots[index] != 0
+                    && ((slots[index] & ~mask) != tag || keysAndValues[2 * (slots[index] & mask) - 2] != key)) {
+                index = (index + 1) & mask;
             }
             return index;
         }
@@ -91,8 +116,11 @@ final class FingerprintTable {
             return presentValue;
         }
         if (newer.size == generationCapacity) {
+            Generation recycled =
+                    older.size == generationCapacity ? older : new Generation(0, generationCapacity);
+            recycled.reset(getEndSequence());
             older = newer;
-            newer = new Generation(getEndSequence(), generationCapacity);
+            newer = recycled;
         }
         newer.add(key, value, isLocal);
         return value;

@@ -23,6 +23,16 @@ class FingerprintTableTest {
     }
 
     @Test
+    void distinguishesKeysWithEqualSlotAndTag() {
+        table.putIfAbsent(7L, 1, true);
+        table.putIfAbsent(1L << 40 | 7L, 2, true);
+
+        assertThat(table.get(7L)).isEqualTo(1);
+        assertThat(table.get(1L << 40 | 7L)).isEqualTo(2);
+        assertThat(table.get(1L << 41 | 7L)).isEqualTo(FingerprintTable.ABSENT);
+    }
+
+    @Test
     void pageOmitsTheEntriesOfPeersFromTheGivenSequenceOn() {
         for (int index = 0; index < 4; index++) {
             table.putIfAbsent(keys[index], index + 1, index == 2);
