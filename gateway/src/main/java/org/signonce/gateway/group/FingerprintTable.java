@@ -116,8 +116,7 @@ final class FingerprintTable {
             return presentValue;
         }
         if (newer.size == generationCapacity) {
-            Generation recycled =
-                    older.size == generationCapacity ? older : new Generation(0, generationCapacity);
+            Generation recycled = older.size == generationCapacity ? older : new Generation(0, generationCapacity);
             recycled.reset(getEndSequence());
             older = newer;
             newer = recycled;

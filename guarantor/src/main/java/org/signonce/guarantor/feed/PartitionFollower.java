@@ -26,6 +26,11 @@ import org.signonce.runtime.rpc.CallResult;
  */
 final class PartitionFollower {
     private static final long POLL_INTERVAL_MILLIS = 500;
+
+    /** Applies after a large page. The work for 500 ms of a busy shard would delay the votes of every member's node. */
+    private static final long BUSY_POLL_INTERVAL_MILLIS = 100;
+
+    private static final int MIN_BUSY_PAGE_RANGES = 512;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(1_500);
 
     /** Above the timeout of a poll, so that no fault of the ledger looks like an outage of the shard. */
@@ -107,7 +112,7 @@ final class PartitionFollower {
                                 case CallResult.Success<SpendFeedPage>(SpendFeedPage page) -> handlePage(page);
                                 case CallResult.Failure<SpendFeedPage> _ -> {
                                     endCatchUp();
-                                    finishPoll(false);
+                                    finishPoll(POLL_INTERVAL_MILLIS);
                                 }
                             }
                         });
@@ -124,18 +129,25 @@ final class PartitionFollower {
                 completeMillis = pollMillis;
                 endCatchUp();
             }
-            finishPoll(page.hasMore());
+            finishPoll(getPollIntervalMillis(page));
         });
     }
 
-    private void finishPoll(boolean hasMore) {
+    private static long getPollIntervalMillis(SpendFeedPage page) {
+        if (page.hasMore()) {
+            return 0;
+        }
+        return page.ranges().size() >= MIN_BUSY_PAGE_RANGES ? BUSY_POLL_INTERVAL_MILLIS : POLL_INTERVAL_MILLIS;
+    }
+
+    private void finishPoll(long intervalMillis) {
         if (hasCommittees()) {
             SpendFeedPosition position =
                     hasGap() ? cursor.committed().min(new SpendFeedPosition(gapHeight, 0)) : cursor.committed();
             long wallMillis = environment.getWallMillis() - (environment.getMonotonicMillis() - pollMillis);
             context.progress().merge(new FeedProgress(partition, keys, position, Math.max(0, wallMillis)));
         }
-        long delayMillis = hasMore ? 0 : pollMillis + POLL_INTERVAL_MILLIS - environment.getMonotonicMillis();
+        long delayMillis = pollMillis + intervalMillis - environment.getMonotonicMillis();
         environment.schedule(Duration.ofMillis(Math.max(0, delayMillis)), this::poll);
     }
 

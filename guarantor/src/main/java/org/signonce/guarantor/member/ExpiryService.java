@@ -20,7 +20,8 @@ import org.signonce.runtime.rpc.CallResult;
 public final class ExpiryService {
     private static final long MIN_ROUND_INTERVAL_MILLIS = 1_000;
     private static final int LOCKS_PER_STEP = 2_048;
-    private static final Duration STEP_DELAY = Duration.ofMillis(2);
+    private static final long MIN_STEP_DELAY_MILLIS = 2;
+    private static final long MAX_STEP_DELAY_MILLIS = 50;
 
     private final Environment environment;
     private final LockStore store;
@@ -29,6 +30,9 @@ public final class ExpiryService {
     private final RecordCoalescer coalescer;
     private final int partitionCount;
     private final Duration roundInterval;
+
+    private long stepDelayMillis = MIN_STEP_DELAY_MILLIS;
+    private int stepCount;
 
     public ExpiryService(
             Environment environment,
@@ -62,11 +66,25 @@ public final class ExpiryService {
                 }
             });
         }
+        // Spreads the sweep over the interval, so that it causes no burst of work here or of queries at the ledger.
+        stepDelayMillis = Math.clamp(
+                roundInterval.toMillis()
+                        * LOCKS_PER_STEP
+                        / Math.max(1, store.getTable().countLocks(KeyRange.ALL)),
+                MIN_STEP_DELAY_MILLIS,
+                MAX_STEP_DELAY_MILLIS);
+        stepCount = 0;
         // Every partition reports the same time, and none answers with a new one while any is down.
         sweepReplicas(
                 new ArrayDeque<>(replicas.getReplicas()),
                 null,
-                () -> environment.schedule(roundInterval, () -> runRound(partition)));
+                () -> environment.schedule(getRoundDelay(), () -> runRound(partition)));
+    }
+
+    /** The step delays above the minimum count toward the interval. */
+    private Duration getRoundDelay() {
+        long spentMillis = stepCount * (stepDelayMillis - MIN_STEP_DELAY_MILLIS);
+        return Duration.ofMillis(Math.max(0, roundInterval.toMillis() - spentMillis));
     }
 
     private void raiseFloor(long ledgerTimeMillis) {
@@ -95,7 +113,10 @@ public final class ExpiryService {
         if (nextKeys == null) {
             pending.remove();
         }
+        stepCount++;
         coalescer.finishSweepStep(
-                false, () -> environment.schedule(STEP_DELAY, () -> sweepReplicas(pending, nextKeys, onFinished)));
+                false,
+                () -> environment.schedule(
+                        Duration.ofMillis(stepDelayMillis), () -> sweepReplicas(pending, nextKeys, onFinished)));
     }
 }

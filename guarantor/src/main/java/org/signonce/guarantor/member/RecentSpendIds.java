@@ -8,8 +8,8 @@ final class RecentSpendIds {
     private static final int ID_WORDS = 4;
     private static final int BUCKET_WORDS = 4 * ID_WORDS;
 
-    /** 2 MiB, and two seconds of a shard with 30,000 votes a second. */
-    private static final int MAX_WORDS = ID_WORDS << 16;
+    /** 8 MiB. At 30,000 votes a second, a bucket overflows for under 2% of the IDs that are two seconds old. */
+    private static final int MAX_WORDS = ID_WORDS << 18;
 
     private long[] words = new long[64 * BUCKET_WORDS];
     private int addedCount;
