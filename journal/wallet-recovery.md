@@ -48,6 +48,19 @@ source is `export_batch`, which would make one wallet download every entry of it
 Tracking every payment for ever would make each refresh grow with the wallet's age. `owed` also leaves out payments under rules
 version 1, whose refunds the ledger reports as owed even when they are paid. `WalletDelayedReturnTest` covers both rows.
 
+## A pending transfer when the floor rises
+
+At 5-of-7 with three operators down, a transfer stays pending with four votes. If the floor then rose above its committee, gateways refused it
+for good. No recovery spend can get five votes and a transfer cannot be voided, so its coins waited for the reclaim.
+
+| Option | Verdict |
+|---|---|
+| The wallet collects the votes itself | A vote client in both SDKs, and released wallets stay stuck |
+| `complete_spends` takes transfers too | Anyone could fill the durable queue with spends that no ledger decision backs |
+| **The gateway certifies and submits a transfer below the floor, and answers `pending`** | Chosen. It promises nothing, and the ledger would settle the same certificate from anyone |
+
+So the transfer reaches its recipient. After any other final refusal, the wallet recovers the coins that k operators are clear of.
+
 ## The race that remains
 
 The probe is a check followed by an action. In virtual time at 5-of-7, a late reversal arrived at each of 101 instants within

@@ -109,7 +109,10 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
   countSpends("tap", undefined);
   for (const [lockId, { lock, proof, nextOffset }] of state.locks.entries) {
     const isUsable = lock.terms.fallbackTimeMillis > minFallbackTimeMillis;
-    const untracked = counted.add([{ lockId, offset: 0n, amount: nextOffset }]);
+    // The first release stored no settled ranges, so until the next refresh its untracked coins count as settled.
+    const untracked = state.progress.entries.has(lockId)
+      ? counted.add([{ lockId, offset: 0n, amount: nextOffset }])
+      : [];
     balance[isUsable ? "unsettled" : "awaitingReclaim"] += sumAmounts(untracked);
     balance[isUsable ? (proof === undefined ? "pending" : "spendable") : "awaitingReclaim"] += lock.amount - nextOffset;
     balance.awaitingReclaim += state.getProgress(lockId).hiddenAmount;

@@ -172,6 +172,17 @@ export class WalletState {
     return this.summaries.update(SUMMARY_KEY, { ...this.getSummary(), ...fields });
   }
 
+  /** Moves each lock past the payment's range. The payment may be released once the changes are durable. */
+  trackPayment(recordKey: string, payment: Payment, state: "tap" | "transfer"): Change[] {
+    const { locks, payments } = this;
+    const offsetChanges = payment.signedSpend.spend.inputs.flatMap(({ lockId, offset, amount }) => {
+      const record = locks.entries.get(lockId);
+      const nextOffset = offset + amount;
+      return record !== undefined && record.nextOffset < nextOffset ? locks.set(lockId, { ...record, nextOffset }) : [];
+    });
+    return [...offsetChanges, payments.set(recordKey, { payment, signedAtMillis: BigInt(Date.now()), state })];
+  }
+
   /** Stops submitting a transfer. A recovery spend is forgotten, because the next probe derives it again. */
   abandonTransfer(key: string): Change[] {
     const record = this.payments.entries.get(key);

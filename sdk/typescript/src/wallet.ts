@@ -30,7 +30,7 @@ import {
 } from "./objects.js";
 import { isRetryable } from "./refusals.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
-import { type Change, Store } from "./store.js";
+import { Store } from "./store.js";
 import { CallError, TlsTransport } from "./transport.js";
 import { type Balance, computeBalance, sumUnspentCoins } from "./wallet-balance.js";
 import { Committees } from "./wallet-committees.js";
@@ -47,6 +47,7 @@ import {
   selectInputs,
   WalletState,
 } from "./wallet-state.js";
+import { upgradeRecords } from "./wallet-upgrade.js";
 
 const KEY_FILE_NAME = "owner.key";
 const COMPLETION_TIMEOUT_MILLIS = 3_000;
@@ -107,8 +108,9 @@ export class Wallet {
       `format 1, wallet ${key.publicKey} on network ${network.networkId}`,
       isNew,
     );
-    const wallet = new Wallet(network, key, await WalletState.load(store), await PaidInvoices.load(store), options);
-    await wallet.#state.write(wallet.#upgradeRecords());
+    const [state, invoices] = [await WalletState.load(store), await PaidInvoices.load(store)];
+    const wallet = new Wallet(network, key, state, invoices, options);
+    await state.write(upgradeRecords(network.networkId, state, invoices, (spend) => wallet.#signSpend(spend)));
     return wallet;
   }
 
@@ -132,7 +134,7 @@ export class Wallet {
         throw new WalletError("payment_id_reused", `${name} is already paid; a new payment needs a new invoice`);
       }
       payment = this.#createPayment(this.#selectInputs(amount), { kind: "account", account: payee }, { ...paymentId });
-      await this.#state.write([...this.#trackPayment(recordKey, payment, "tap"), ...this.#invoices.add(digest)]);
+      await this.#state.write([...this.#state.trackPayment(recordKey, payment, "tap"), ...this.#invoices.add(digest)]);
     } else {
       await this.#store.write();
     }
@@ -250,26 +252,7 @@ export class Wallet {
     return Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
   }
 
-  /** The first release stored no invoice digests, and derived the recovery spend of a `recovering` tap from the tap. */
-  #upgradeRecords(): Change[] {
-    const { payments } = this.#state;
-    return [...payments.entries].flatMap(([key, record]) => {
-      const spend = getSpend(record);
-      if (record.state === "transfer" || spend.payee.kind === "lock") return [];
-      const digest = computeInvoiceDigest(this.network.networkId, spend.owner, spend.payee.account, spend.paymentId);
-      const changes = this.#invoices.has(digest) ? [] : this.#invoices.add(digest);
-      if (record.state !== "recovering") return changes;
-      const paymentId = { terminalId: 0n, nonce: spend.paymentId.nonce };
-      const signedSpend = this.#signSpend({ ...spend, payee: { kind: "account", account: spend.owner }, paymentId });
-      return [
-        ...changes,
-        payments.set(key, { ...record, state: "tap" }),
-        ...this.#trackPayment(`recovery/${key}`, { ...record.payment, signedSpend }, "transfer"),
-      ];
-    });
-  }
-
-  /** Nothing may be awaited between this and `#trackPayment`, so that concurrent calls cannot overlap. */
+  /** Nothing may be awaited between this and `trackPayment`, so that concurrent calls cannot overlap. */
   #selectInputs(amount: bigint): Selection[] {
     const ranges = listSpendableRanges(this.#state.locks.entries, this.#computeMinFallbackTime());
     const selections = selectInputs(ranges, amount, this.#state.getSummary().committeePenalties);
@@ -285,17 +268,6 @@ export class Wallet {
     const { committeeId } = (selections[0] as Selection).provenLock.lock.terms;
     const inputs = selections.map(({ input }) => input);
     return { signedSpend: this.#signSpend({ owner: this.publicKey, committeeId, inputs, payee, paymentId }), locks };
-  }
-
-  /** Moves each lock past the payment's range. The payment may be released once the changes are durable. */
-  #trackPayment(recordKey: string, payment: Payment, state: "tap" | "transfer"): Change[] {
-    const { locks, payments } = this.#state;
-    const offsetChanges = payment.signedSpend.spend.inputs.flatMap(({ lockId, offset, amount }) => {
-      const record = locks.entries.get(lockId);
-      const nextOffset = offset + amount;
-      return record !== undefined && record.nextOffset < nextOffset ? locks.set(lockId, { ...record, nextOffset }) : [];
-    });
-    return [...offsetChanges, payments.set(recordKey, { payment, signedAtMillis: BigInt(Date.now()), state })];
   }
 
   async #readCommittees(): Promise<Committees> {
@@ -341,7 +313,7 @@ export class Wallet {
     const payment = this.#createPayment(selections, { kind: "lock", terms }, { terminalId: 0n, nonce });
     this.#sendingRecordKeys.add(nonce);
     try {
-      await this.#state.write(this.#trackPayment(nonce, payment, "transfer"));
+      await this.#state.write(this.#state.trackPayment(nonce, payment, "transfer"));
       return await this.#submitTransfer(nonce, payment);
     } finally {
       this.#sendingRecordKeys.delete(nonce);
@@ -384,7 +356,7 @@ export class Wallet {
     for (const spend of recoveries) {
       const locks = spend.inputs.map(({ lockId }) => state.locks.entries.get(lockId) as ProvenLock);
       changes.push(
-        ...this.#trackPayment(spend.paymentId.nonce, { signedSpend: this.#signSpend(spend), locks }, "transfer"),
+        ...this.#state.trackPayment(spend.paymentId.nonce, { signedSpend: this.#signSpend(spend), locks }, "transfer"),
       );
     }
     const transfers = listTransfers();

@@ -57,6 +57,10 @@ function createDetails(fields: Partial<SpendDetails>): SpendDetails {
   return { ...status, ...amounts, ...refunds, isPriorityClaim: false, reservedUntilHeight: 0n, ...fields };
 }
 
+function openStore({ publicKey }: Wallet, directory: string): Promise<Store> {
+  return Store.open(directory, `format 1, wallet ${publicKey} on network ${NETWORK.networkId}`, false);
+}
+
 function listReasons({ waitingRanges }: Balance): string[] {
   return waitingRanges.map(({ reason }) => reason);
 }
@@ -236,14 +240,29 @@ test("a pending transfer that a gateway later refuses for good returns to the se
   assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 400n);
 });
 
+test("a wallet of the first release does not show its settled coins as unsettled", async (context) => {
+  const { wallet, directory, transport, synchronizeRepeatedly } = await createFixture(context);
+  const payment = await wallet.pay(createInvoice(280n));
+  transport.submit(payment);
+  await synchronizeRepeatedly(wallet, 9_720n);
+  await wallet.close();
+  const store = await openStore(wallet, directory);
+  await store.write({ key: `progress/${payment.signedSpend.spend.inputs[0]?.lockId}` });
+  await store.close();
+  const upgraded = await Wallet.open(NETWORK, directory, { transport });
+  context.after(() => upgraded.close());
+
+  const { spendable, unsettled } = upgraded.getBalance();
+  assert.deepEqual([spendable, unsettled], [9_720n, 0n]);
+});
+
 test("a recovering tap of the first release keeps its invoice paid and its recovery spend", async (context) => {
   const fixture = await createFixture(context);
   const { wallet, directory, transport, listSubmittedSpends, synchronizeRepeatedly } = fixture;
   const invoice = createInvoice(280n);
   const payment = await (await fixture.openAfterCrash()).pay(invoice);
   await wallet.close();
-  const identity = `format 1, wallet ${wallet.publicKey} on network ${NETWORK.networkId}`;
-  const store = await Store.open(directory, identity, false);
+  const store = await openStore(wallet, directory);
   const recordCodec = struct({ paymentBytes: bytes, signedAtMillis: varint, state: u8 });
   const record = { paymentBytes: encode(paymentCodec, payment), signedAtMillis: 0n, state: 3 };
   await store.write({ key: `payment/${generateHex(32)}`, value: encode(recordCodec, record) });

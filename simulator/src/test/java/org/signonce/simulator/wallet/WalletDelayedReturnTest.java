@@ -3,11 +3,16 @@ package org.signonce.simulator.wallet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WaitingRange;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Cancellable;
 import org.signonce.simulator.network.NetworkScenario;
 
 /** Money that a wallet cannot get back by a recovery spend. */
@@ -54,5 +59,36 @@ class WalletDelayedReturnTest {
                 .containsExactly(WaitingRange.Reason.HELD_BY_OPERATORS);
         restored.synchronizeRepeatedly(80, 700);
         restored.awaitBalance(balance -> balance.account() == 700, Duration.ofSeconds(60));
+    }
+
+    /** Four of seven operators hold the transfer, so no other spend of its coins can be certified. */
+    @Test
+    void pendingTransferSettlesAfterTheFloorRisesAboveItsCommittee() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(400);
+        Shop.Device recipient = shop.createWallet(Shop.MANUAL);
+        List<String> unreachable = List.of("operator-0", "operator-1", "operator-2");
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(
+                        message -> unreachable.contains(message.destination().organization()));
+        assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400))
+                        .isAccepted())
+                .isFalse();
+        List<PublicKey> operators =
+                shop.testbed.directory.committees().getFirst().operators();
+        shop.ledger.submitOperation(
+                new Operation.RegisterCommittee(new Committee(1, operators, 6)), shop.testbed.issuerKey);
+        shop.ledger.submitOperation(new Operation.SetMinQuorumOverlap(5), shop.testbed.issuerKey);
+        shop.runBatches(10);
+        loss.cancel();
+
+        for (int count = 0; count < 15; count++) {
+            shop.runBatches(1);
+            shop.await(sender.wallet.synchronize());
+        }
+        assertThat(sender.getTotalFunds()).isZero();
+        Balance received = shop.await(recipient.wallet.refresh());
+        assertThat(received.spendable() + received.account()).isEqualTo(400);
     }
 }

@@ -3,8 +3,10 @@ package org.signonce.simulator.wallet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,7 @@ import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.simulated.Message;
@@ -252,9 +255,21 @@ class WalletRecoveryTest {
         first.machine.replaceDisk(backup);
         first.restartAfterPowerLoss();
         loss.cancel();
-        Payment claimed = first.payAccepted(800);
+        // This refresh reads the lock before the claim, and the spend after it.
+        Tap tap = shop.beginTap(800);
+        Payment claimed = shop.await(first.wallet.pay(tap.getInvoice()));
+        Cancellable queryDelay = shop.simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.isRequest() && message.hasMethod(LedgerMethods.GET_SPEND_DETAILS),
+                        Duration.ofSeconds(3));
+        CompletableFuture<Balance> refresh = first.wallet.refresh();
+        shop.runBatches(1);
+        assertThat(shop.submit(tap, claimed).isAccepted()).isTrue();
         shop.runBatches(2);
+        queryDelay.cancel();
 
+        assertThat(shop.await(refresh).unsettled()).isZero();
         assertThat(shop.ledger.getSpendStatus(claimed.spend()).certificate())
                 .extracting("outcome")
                 .isEqualTo(Outcome.CLAIMED);
