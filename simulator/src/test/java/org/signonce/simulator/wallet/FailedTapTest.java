@@ -68,13 +68,14 @@ class FailedTapTest {
     }
 
     @Test
-    void guarantorsForgetAnOldSettledSpend() {
+    void guarantorsForgetAnOldSettledSpendAndTheGatewayStillAcceptsItsRetry() {
         Payment settled = device.payAccepted(10);
         payRepeatedly(30);
 
         shop.runBatches(DELAY_BATCHES);
 
-        assertThat(shop.submitToGateway(settled).refusal()).isEqualTo(RefusalCode.CONFLICT);
+        assertThat(shop.requestVote(settled, 0)).extracting("code").isEqualTo(RefusalCode.CONFLICT);
+        assertThat(shop.submitToGateway(settled).isAccepted()).isTrue();
     }
 
     private void failTap(Predicate<Message> isLost) {

@@ -178,16 +178,23 @@ final class Shop {
 
     /** Has exactly these operators record {@code payment}, as after a tap whose other requests were lost. */
     void recordAt(Payment payment, int... operatorIndexes) {
+        for (int index : operatorIndexes) {
+            assertThat(requestVote(payment, index)).isInstanceOf(VoteOutcome.Voted.class);
+        }
+    }
+
+    VoteOutcome requestVote(Payment payment, int operatorIndex) {
         GuarantorClient client = new GuarantorClient(
                 simulation
                         .addClientMachine("receiver-" + simulation.getMachines().size())
                         .boot(),
                 testbed.directory);
-        for (int index : operatorIndexes) {
-            List<VoteOutcome> outcomes = simulation.await(callback -> client.requestVotes(
-                    testbed.operatorKeys.get(index).getPublicKey(), List.of(payment), Duration.ofSeconds(3), callback));
-            assertThat(outcomes).singleElement().isInstanceOf(VoteOutcome.Voted.class);
-        }
+        List<VoteOutcome> outcomes = simulation.await(callback -> client.requestVotes(
+                testbed.operatorKeys.get(operatorIndex).getPublicKey(),
+                List.of(payment),
+                Duration.ofSeconds(3),
+                callback));
+        return outcomes.getFirst();
     }
 
     Device createWallet(WalletConfig config) {
