@@ -85,6 +85,16 @@ class AcceptedRetryTest {
     }
 
     @Test
+    void secondSpendForAPaymentIdIsNotAcceptedBecauseItsOwnerHasSettledIt() {
+        Payment second = payer.signAgain(payment);
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(submitCertificate(second)).isEqualTo(Outcome.SETTLED);
+        applyCause(Cause.RAISED_FLOOR);
+
+        assertThat(submitAt(0, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+    }
+
+    @Test
     void retryIsPendingAndARaceIsRefusedInTimeWhileTheLedgerIsSilent() {
         silenceLedger(new ArrayList<>());
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);

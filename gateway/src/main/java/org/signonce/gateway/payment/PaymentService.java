@@ -152,15 +152,15 @@ public final class PaymentService {
         }
         int extraVotes = getExtraVotes(request);
         GatewayCredential credential = request.credential();
-        if (credential != null && recentSpends.isPaymentIdTaken(spend)) {
-            return Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
-        }
         // A transfer cannot be reversed, so a refusal for a floor would strand the coins of one that already has votes.
         Validation committee = credential == null
                 ? receiver.checkMembers(spend, extraVotes)
                 : receiver.checkCommittee(spend, extraVotes);
         if (committee instanceof Validation.Refused refused) {
             return refused;
+        }
+        if (credential != null && recentSpends.isPaymentIdTaken(spend)) {
+            return Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
         }
         AdmissionControl.Permit permit = admission.tryAdmit(request, connectionId, nowMillis);
         if (permit == null) {

@@ -116,11 +116,14 @@ public final class RetryResolver {
             };
         }
 
-        void acceptUnlessReversed() {
-            finish(
-                    recentSpends.isReversed(getSpend())
-                            ? PaymentOutcome.ofRefusal(RefusalCode.REVERSED)
-                            : PaymentOutcome.ACCEPTED);
+        void acceptIfGroupAllows() {
+            if (recentSpends.isReversed(getSpend())) {
+                finish(PaymentOutcome.ofRefusal(RefusalCode.REVERSED));
+            } else if (request.credential() != null && recentSpends.isPaymentIdTaken(getSpend())) {
+                finish(PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
+            } else {
+                finish(PaymentOutcome.ACCEPTED);
+            }
         }
 
         void finish(PaymentOutcome outcome) {
@@ -202,7 +205,7 @@ public final class RetryResolver {
                         for (int index = 0; index < checked.length; index++) {
                             RefusalCode refusal = checked[index];
                             if (refusal == null) {
-                                lookups.get(index).acceptUnlessReversed();
+                                lookups.get(index).acceptIfGroupAllows();
                             } else {
                                 lookups.get(index).finish(PaymentOutcome.ofRefusal(refusal));
                             }
