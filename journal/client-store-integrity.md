@@ -43,3 +43,10 @@ run thousands of taps a second, to cover only damage that coincides with a crash
 
 The socket is per network namespace, so between containers LevelDB's own lock decides, which no refused open releases any more. Another
 local user who can see the directory could bind the name first. That prevents an open, and never permits a second one.
+
+## The Java directory lock
+
+The JDK's `FileLock` is a POSIX record lock, which a process loses when it closes any descriptor of the file. A set of locked paths kept the SDK itself from
+doing so, but an application that backed up its open wallet read `LOCK`, and a second process could then sign the same coins. The directory now also has a `flock`,
+through the foreign function API, which belongs to one descriptor. That made the set unnecessary. Recording the holder's process ID was the alternative in pure Java;
+it fails across PID namespaces and for a process that has not been reaped.

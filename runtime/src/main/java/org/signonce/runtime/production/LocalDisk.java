@@ -9,10 +9,8 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -28,33 +26,29 @@ final class LocalDisk implements Disk, Closeable {
     private static final Set<OpenOption> OPEN_OPTIONS =
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
 
-    /**
-     * Closing any descriptor of a file releases the process's POSIX lock, so a second one must never be opened. The set holds
-     * file keys, because a bind mount or a rename gives one directory a second real path.
-     */
-    private static final Set<Object> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
-
     /** The JDK copies a heap buffer through a direct buffer of the same size, which each thread then retains. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
     private final Path directory;
-    private final Object directoryKey;
+    private final DirectoryLock lock;
     private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
 
-    private LocalDisk(Path directory) throws IOException {
+    private LocalDisk(Path directory, DirectoryLock lock) {
         this.directory = directory;
-        this.directoryKey = Objects.requireNonNullElse(
-                Files.readAttributes(directory, BasicFileAttributes.class).fileKey(), directory);
+        this.lock = lock;
     }
 
     static LocalDisk lockDirectory(Path path) throws IOException {
         if (!Files.isDirectory(path)) {
             throw new MissingDataException("data directory %s does not exist; run init first".formatted(path));
         }
-        LocalDisk disk = new LocalDisk(path.toRealPath());
-        if (LOCKED_DIRECTORIES.add(disk.directoryKey)) {
+        Path directory = path.toRealPath();
+        DirectoryLock lock = DirectoryLock.tryAcquire(directory);
+        if (lock != null) {
+            LocalDisk disk = new LocalDisk(directory, lock);
             boolean isLocked = false;
             try {
+                // This lock also excludes other machines on a network file system, and the first release.
                 isLocked = disk.openChannel(LOCK_FILE_NAME).tryLock() != null;
             } finally {
                 if (!isLocked) {
@@ -122,7 +116,7 @@ final class LocalDisk implements Disk, Closeable {
                 channel.close();
             }
         } finally {
-            LOCKED_DIRECTORIES.remove(directoryKey);
+            lock.close();
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -82,6 +83,38 @@ class ProductionEnvironmentTest {
             assertThatThrownBy(createBuilder().openDataDirectory(renamed)::build)
                     .isInstanceOf(StorageException.class)
                     .hasMessageContaining("locked");
+        }
+    }
+
+    @Test
+    void shouldKeepOtherProcessesOutAfterThisOneReadsTheLockFile() throws Exception {
+        try (ProductionEnvironment _ =
+                createBuilder().openDataDirectory(directory).build()) {
+            Files.readAllBytes(directory.resolve("LOCK"));
+            assertThat(lockInAnotherProcess()).contains("is locked by another process");
+        }
+        assertThat(lockInAnotherProcess()).isEmpty();
+    }
+
+    /** Returns what the process printed, which is nothing if it got the lock. */
+    private String lockInAnotherProcess() throws IOException {
+        Process child = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        DirectoryLocker.class.getName(),
+                        directory.toString())
+                .redirectErrorStream(true)
+                .start();
+        return new String(child.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+
+    static final class DirectoryLocker {
+        private DirectoryLocker() {}
+
+        static void main(String[] arguments) throws IOException {
+            LocalDisk.lockDirectory(Path.of(arguments[0])).close();
         }
     }
 
