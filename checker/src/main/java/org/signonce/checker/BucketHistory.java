@@ -109,6 +109,9 @@ final class BucketHistory {
             return;
         }
         history.acceptedTapCount++;
+        if (sender == SenderKind.HONEST) {
+            history.honestAcceptTimeMillis = tap.timeMillis();
+        }
         history.acceptedVoterMask |= voterMask;
         SpendFields spend = history.spend;
         if (sender == SenderKind.INVALID || price != spend.amount()) {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
  * @param violations at most a few examples for each code; {@code counts} has the totals as {@code violation.CODE}
  * @param unsettled accepted transfers that are neither confirmed nor recorded as a bond claim
  * @param counts what the history contains, by snake_case name
+ * @param settlementLagCounts the accepted honest taps, by the milliseconds from acceptance to confirmation
  * @param creditImbalances for each exported partition and each height from 1, a checksum of the credits sent minus
  *     the credits received; it sums to 0 over all partitions
  */
@@ -24,6 +25,7 @@ public record CheckReport(
         long reversals,
         @JsonProperty("max_evidence_delay_ms") long maxEvidenceDelayMillis,
         Map<String, Long> counts,
+        Map<Long, Long> settlementLagCounts,
         Map<Integer, List<Long>> creditImbalances) {
 
     /**

@@ -103,7 +103,8 @@ final class EventRouter {
                     SEAL,
                     OUTAGE,
                     GATEWAY_CONVICTION,
-                    LEDGER_OUTAGE -> {
+                    LEDGER_OUTAGE,
+                    TERMINAL_REFUSAL -> {
                 if (isFirstPass) {
                     addNetworkRecord(type, fields);
                 }
@@ -129,6 +130,10 @@ final class EventRouter {
                 if (fields.get() == 1) {
                     context.findings().addViolation(Check.INVALID_REQUEST_ACCEPTED, "accepted: %s", description);
                 }
+            }
+            case TERMINAL_REFUSAL -> {
+                context.findings().addCount("terminal_refusals", 1);
+                context.deadlines().addHonestTap(fields.getInt(), fields.getLong(), /* isAccepted= */ false);
             }
             case SEAL -> context.deadlines().addSeal(fields.getLong(), fields.getLong());
             case OUTAGE -> context.deadlines().addOutage(fields.getLong(), fields.getLong());

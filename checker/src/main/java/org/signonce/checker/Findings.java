@@ -16,6 +16,7 @@ final class Findings {
 
     private final Map<Check, List<Violation>> examples = new TreeMap<>();
     private final Map<String, LongAccumulator> counts = new ConcurrentHashMap<>();
+    private final SettlementLags settlementLags = new SettlementLags();
 
     @SuppressWarnings("AnnotateFormatMethod") // The module does not depend on Error Prone's annotations.
     synchronized void addViolation(Check check, String format, @Nullable Object... arguments) {
@@ -31,6 +32,10 @@ final class Findings {
                     name, _ -> new LongAccumulator(name.startsWith("max_") ? Math::max : Long::sum, 0));
         }
         count.accumulate(value);
+    }
+
+    void addSettlementLag(long lagMillis) {
+        settlementLags.addLag(lagMillis, 1);
     }
 
     synchronized CheckReport createReport(
@@ -49,12 +54,14 @@ final class Findings {
                 totals.getOrDefault("reversals", 0L),
                 totals.getOrDefault("max_evidence_delay_ms", 0L),
                 totals,
+                settlementLags.toSortedMap(),
                 creditImbalances);
     }
 
     /** Adds the findings of another worker's history. */
     synchronized void addReport(CheckReport report) {
         report.counts().forEach(this::addCount);
+        report.settlementLagCounts().forEach(settlementLags::addLag);
         for (Violation violation : report.violations()) {
             addExample(Check.valueOf(violation.code().toUpperCase(Locale.ROOT)), violation.message());
         }

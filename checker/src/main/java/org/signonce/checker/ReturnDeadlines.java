@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.signonce.checker.history.NetworkFacts;
 
 /**
@@ -42,6 +43,13 @@ final class ReturnDeadlines {
 
     void addSeal(long height, long timeMillis) {
         sealTimesMillis.merge(height, timeMillis, Math::min);
+    }
+
+    /** Returns when the batch at {@code height} was first seen sealed, or null if the history does not say. */
+    @Nullable
+    Long findSealTimeMillis(long height) {
+        Map.Entry<Long, Long> seal = sealTimesMillis.ceilingEntry(height);
+        return seal == null ? null : seal.getValue();
     }
 
     void addOutage(long startMillis, long endMillis) {

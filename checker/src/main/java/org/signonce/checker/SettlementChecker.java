@@ -127,6 +127,7 @@ final class SettlementChecker {
     private void checkAcceptedTap(SpendEvents history) {
         SpendFields spend = history.spend;
         findings.addCount("accepted_taps", 1);
+        measureSettlementLag(history);
         if (history.acceptedTapCount > 1) {
             findings.addViolation(
                     Check.ACCEPTED_TWICE, "spend %s was accepted in %d taps", spend.id(), history.acceptedTapCount);
@@ -148,6 +149,17 @@ final class SettlementChecker {
                         history.refundOrdered,
                         spend.amount());
             }
+        }
+    }
+
+    private void measureSettlementLag(SpendEvents history) {
+        if (history.outcome == null || history.honestAcceptTimeMillis == 0) {
+            return;
+        }
+        Long confirmationMillis = context.deadlines()
+                .findSealTimeMillis(history.settlementHeight + context.facts().confirmationDepth() - 1);
+        if (confirmationMillis != null) {
+            findings.addSettlementLag(confirmationMillis - history.honestAcceptTimeMillis);
         }
     }
 

@@ -15,6 +15,9 @@ final class SpendEvents {
     boolean hasTap;
 
     int acceptedTapCount;
+
+    /** When a terminal accepted an honest shopper's tap, or 0 if unknown. */
+    long honestAcceptTimeMillis;
     /** A terminal ended a tap without accepting it, and is known to have reversed it or to be obliged to. */
     boolean hasFailedHonestTap;
 

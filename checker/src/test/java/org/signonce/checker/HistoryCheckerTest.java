@@ -288,7 +288,15 @@ class HistoryCheckerTest extends HistoryMutation {
         }
 
         @ParameterizedTest
-        @CsvSource({"none, 5", "abort, 5", "rare_failure, 5", "outage, 6", "failures, 6", "stall, 6"})
+        @CsvSource({
+            "none, 5",
+            "abort, 5",
+            "rare_failure, 5",
+            "outage, 6",
+            "failures, 6",
+            "terminal_refusal, 6",
+            "stall, 6"
+        })
         void allowsAReturnInTheSecondAvailableBatch(String eventInBatch4, long deadline) throws Exception {
             recordEvent(eventInBatch4);
             returnMoney(deadline);
@@ -297,7 +305,15 @@ class HistoryCheckerTest extends HistoryMutation {
         }
 
         @ParameterizedTest
-        @CsvSource({"none, 5", "abort, 5", "rare_failure, 5", "outage, 6", "failures, 6", "stall, 6"})
+        @CsvSource({
+            "none, 5",
+            "abort, 5",
+            "rare_failure, 5",
+            "outage, 6",
+            "failures, 6",
+            "terminal_refusal, 6",
+            "stall, 6"
+        })
         void reportsAReturnAfterTheSecondAvailableBatch(String eventInBatch4, long deadline) throws Exception {
             recordEvent(eventInBatch4);
             returnMoney(deadline + 1);
@@ -316,6 +332,18 @@ class HistoryCheckerTest extends HistoryMutation {
             } else {
                 expectViolations(Check.FAILED_TAP_RETURNED_LATE);
             }
+        }
+
+        @ParameterizedTest
+        @CsvSource({"1, 5056", "3, 25088"})
+        void measuresTheLagFromAcceptanceToTheConfirmingSeal(int depth, long expectedLagMillis) throws Exception {
+            history.confirmationDepth = depth;
+            recordEvent("none");
+            history.sealUntilOpen(4);
+            recordTaps(1, TapOutcome.ABORTED);
+            returnMoney(5);
+            history.sealUntilOpen(8);
+            assertThat(expectViolations().settlementLagCounts()).isEqualTo(Map.of(expectedLagMillis, 1L));
         }
 
         @Test
@@ -366,6 +394,7 @@ class HistoryCheckerTest extends HistoryMutation {
                 case "abort" -> recordTaps(0, TapOutcome.ABORTED);
                 case "rare_failure" -> recordTaps(99, TapOutcome.REFUSED);
                 case "failures" -> recordTaps(98, TapOutcome.REFUSED);
+                case "terminal_refusal" -> history.writer.recordTerminalRefusal(0, 35_000);
                 default -> {}
             }
         }

@@ -74,6 +74,61 @@ class BenchCommandTest {
     }
 
     @Test
+    void runsSeparateSdkAndHttpTerminalsInTwoProcesses() throws IOException {
+        Path workloadFile = Files.writeString(directory.resolve("workload.json"), """
+                {
+                  "topology": {
+                    "operators": 3, "committee_size": 3, "threshold": 2, "nodes_per_operator": 1,
+                    "ledger_partitions": 1, "watchtowers": 1, "batch_interval_millis": 500, "confirmation_depth": 4
+                  },
+                  "traffic": {
+                    "phases": [{"rate_per_second": 50, "duration_seconds": 8}],
+                    "warmup_seconds": 2,
+                    "wallets": {"count": 200}, "merchants": {"count": 10},
+                    "terminals": {
+                      "count": 40, "http_share": 0.25, "ignore_advice_share": 0.5,
+                      "crash_ratio": 0.05, "restart_delay_millis": 300,
+                      "reconnections": [{"at_seconds": 1, "share": 0.5}]
+                    },
+                    "load_processes": 2,
+                    "inputs_per_spend": {"min": 1, "max": 2}, "input_count_weights": [3, 1],
+                    "tap_timeout_millis": 30000, "abort_ratio": 0.15, "retries": {"ratio": 0.5},
+                    "refunds": {"ratio": 0.1}
+                  }
+                }""");
+
+        JsonNode report = runCommand(
+                        "bench",
+                        "--workload",
+                        workloadFile,
+                        "--run-directory",
+                        directory.resolve("run"),
+                        "--output",
+                        "json")
+                .requireSuccess()
+                .parseStdout();
+
+        assertThat(report.get("violations")).isEmpty();
+        assertThat(report.get("unsettled").asLong()).isZero();
+        assertThat(report.at("/counters/unfinished_attempts").asLong()).isZero();
+        assertThat(report.at("/counters/load_processes").asLong()).isEqualTo(2);
+        assertThat(report.get("attempted").asLong()).isBetween(250L, 500L);
+        // Shared hosts would have 6 connections. Each terminal has at most one to each of the three gateways.
+        assertThat(report.get("terminal_connections").asLong()).isBetween(40L, 120L);
+        assertThat(report.get("requests_per_tap").asDouble()).isGreaterThan(0.5);
+        assertThat(report.at("/payment_bytes/p50").asLong())
+                .isBetween(300L, report.at("/payment_bytes/max").asLong());
+        assertThat(report.at("/settlement_lag_ms/p50").asLong()).isPositive();
+        assertThat(report.get("reversals").asLong()).isPositive();
+        assertThat(report.at("/counters/refused_reversals").asLong()).isZero();
+        assertThat(report.at("/counters/accepted_over_http").asLong()).isPositive();
+        assertThat(report.at("/counters/terminal_crashes").asLong()).isPositive();
+        assertThat(report.at("/counters/history.merchant_refunds").asLong()).isPositive();
+        assertThat(report.at("/counters/history.terminal_refusals").asLong())
+                .isEqualTo(report.at("/counters/taps_refused_by_terminal").asLong());
+    }
+
+    @Test
     void rejectsAnUnknownKeyBeforeItStartsAnything() throws IOException {
         Path workloadFile = Files.writeString(directory.resolve("workload.json"), "{\"traffic\": {\"walets\": {}}}");
 

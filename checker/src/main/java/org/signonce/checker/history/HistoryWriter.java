@@ -43,6 +43,11 @@ public final class HistoryWriter implements AutoCloseable {
                 .putLong(timeMillis);
     }
 
+    /** Records that a terminal refused an honest shopper of this committee by itself, so that no spend was sent. */
+    public synchronized void recordTerminalRefusal(int committeeId, long timeMillis) {
+        beginRecord(RecordType.TERMINAL_REFUSAL, 12).putInt(committeeId).putLong(timeMillis);
+    }
+
     /** Records a verified vote that a client received outside a tap. */
     public synchronized void recordVote(byte[] spend, byte[] operatorKey, long timeMillis) {
         beginRecord(RecordType.VOTE, 8, spend, operatorKey).putLong(timeMillis);

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -60,6 +61,18 @@ final class NettyTransport implements Transport {
         tlsContexts.trustOrganization(organization, caCertificatePem);
     }
 
+    boolean isConnected(Endpoint endpoint) {
+        ClientConnection connection = getConnections(endpoint.organization()).get(endpoint);
+        return connection != null && connection.isEstablished();
+    }
+
+    /** Returns a copy, which includes the connections that are being opened or have just failed to open. */
+    List<ClientConnection> listConnections() {
+        return connectionsByOrganization.values().stream()
+                .flatMap(connections -> connections.values().stream())
+                .toList();
+    }
+
     private Map<Endpoint, ClientConnection> getConnections(String organization) {
         return connectionsByOrganization.computeIfAbsent(organization, _ -> new HashMap<>());
     }
@@ -77,6 +90,10 @@ final class NettyTransport implements Transport {
     }
 
     private void connectChannel(ClientConnection connection, Endpoint endpoint, InetSocketAddress address) {
+        if (!connection.channel.isOpen()) {
+            connection.closeConnection("closed before the address was resolved");
+            return;
+        }
         if (address.isUnresolved()) {
             connection.closeConnection("cannot resolve the host name");
             return;

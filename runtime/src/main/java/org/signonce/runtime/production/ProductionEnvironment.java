@@ -46,6 +46,8 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final String name;
     private final boolean exitsOnHalt;
     private final @Nullable LocalDisk disk;
+    private final NetworkId networkId;
+    private final TlsContexts tlsContexts;
     private final EventLoop eventLoop;
     private final ForkJoinPool workers;
     private final ExecutorService diskThreads;
@@ -63,6 +65,8 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         this.name = builder.name;
         this.exitsOnHalt = builder.exitsOnHalt;
         this.disk = disk;
+        this.networkId = builder.networkId;
+        this.tlsContexts = tlsContexts;
         this.stopCause = new IllegalStateException("environment %s is closed".formatted(name));
         this.eventLoop = new EventLoop(name, cause -> halt("uncaught exception", cause));
         this.workers =
@@ -211,6 +215,12 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     @Override
     public Metrics getMetrics() {
         return metrics;
+    }
+
+    /** Returns a network that shares no connection with any other of this environment. Use it on the event loop. */
+    public ClientNetwork createClientNetwork() {
+        var transport = new NettyTransport(this, eventLoop, tlsContexts, networkId);
+        return new ClientNetwork(transport, new RpcNetwork(this, networkId, null, transport));
     }
 
     /** Returns the group whose only thread is the event loop, for other Netty servers of the same state machine. */

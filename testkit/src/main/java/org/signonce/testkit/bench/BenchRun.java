@@ -55,6 +55,7 @@ public final class BenchRun implements AutoCloseable {
     private final BenchOptions options;
     private final TrafficSpec traffic;
     private final List<Scenario> scenarios;
+    private final HonestTraffic honestTraffic;
     private final FaultSchedule faultSchedule;
     private final AvailabilityRecorder availability;
 
@@ -67,6 +68,7 @@ public final class BenchRun implements AutoCloseable {
         if (traffic.floodRatePerSecond() > 0) {
             scenarios.add(new FloodingTerminal());
         }
+        this.honestTraffic = new HonestTraffic(context);
         this.availability = new AvailabilityRecorder(context);
         this.faultSchedule = new FaultSchedule(
                 context,
@@ -120,6 +122,7 @@ public final class BenchRun implements AutoCloseable {
 
     @Override
     public void close() {
+        honestTraffic.close();
         availability.stop();
         faultSchedule.close();
     }
@@ -136,11 +139,11 @@ public final class BenchRun implements AutoCloseable {
                                     context.getCluster().getDeployment().nodes().size()));
             context.getCluster().startAll(options.progress());
         }
-        HonestTraffic honestTraffic = fundWallets();
+        fundWallets();
         availability.start();
         long startTimeMillis = chooseStartTimeMillis();
         honestTraffic.start(startTimeMillis);
-        ResourceUsage usage = runLoad(honestTraffic, startTimeMillis);
+        ResourceUsage usage = runLoad(startTimeMillis);
 
         options.progress().accept("Draining");
         List<RunContext.Task> drainTasks = createTasks(Scenario::stop);
@@ -199,19 +202,17 @@ public final class BenchRun implements AutoCloseable {
         }
     }
 
-    private HonestTraffic fundWallets() throws IOException, InterruptedException {
+    private void fundWallets() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         context.getMerchants()
                 .registerReversalKey(
                         context.getLedger(),
                         context.getCluster().getDeployment().readReversalKey().getPublicKey(),
                         options.share());
-        var honestTraffic = new AtomicReference<HonestTraffic>();
         List<RunContext.Task> tasks = createTasks(scenario -> scenario.prepare(context));
-        tasks.add(() -> honestTraffic.set(new HonestTraffic(context)));
+        tasks.add(() -> honestTraffic.prepare(options));
         context.runTasks(tasks);
         context.getCounters().add("max_funding_ms", (System.nanoTime() - startNanos) / 1_000_000);
-        return Objects.requireNonNull(honestTraffic.get());
     }
 
     private long chooseStartTimeMillis() {
@@ -227,7 +228,7 @@ public final class BenchRun implements AutoCloseable {
         return startTimeMillis;
     }
 
-    private ResourceUsage runLoad(HonestTraffic honestTraffic, long startTimeMillis) throws InterruptedException {
+    private ResourceUsage runLoad(long startTimeMillis) throws InterruptedException {
         options.progress()
                 .accept("Warming up; the measured interval begins in %d s"
                         .formatted((startTimeMillis - System.currentTimeMillis()) / 1_000));
@@ -246,12 +247,12 @@ public final class BenchRun implements AutoCloseable {
                 faultSchedule.runFaults();
             });
         }
-        tasks.add(() -> printProgress(honestTraffic, startTimeMillis));
+        tasks.add(() -> printProgress(startTimeMillis));
         context.runTasks(tasks);
         return Objects.requireNonNull(usage.get());
     }
 
-    private void printProgress(HonestTraffic honestTraffic, long startTimeMillis) throws InterruptedException {
+    private void printProgress(long startTimeMillis) throws InterruptedException {
         for (int end = PROGRESS_INTERVAL_SECONDS;
                 end < traffic.sumDurationSeconds();
                 end += PROGRESS_INTERVAL_SECONDS) {
@@ -274,6 +275,11 @@ public final class BenchRun implements AutoCloseable {
         List<UsageMonitor.Subject> subjects = new ArrayList<>();
         subjects.add(new UsageMonitor.Subject(
                 "load_generator", options.getClientDirectory(), () -> Optional.of(ProcessHandle.current())));
+        // The children's files are in the client directory, whose growth must count once.
+        honestTraffic
+                .listChildProcesses()
+                .forEach(child ->
+                        subjects.add(new UsageMonitor.Subject("load_generator", null, () -> Optional.of(child))));
         for (NodeSpec node : cluster.getDeployment().nodes()) {
             subjects.add(new UsageMonitor.Subject(
                     node.role().toString(),
@@ -285,6 +291,7 @@ public final class BenchRun implements AutoCloseable {
 
     private boolean hasFailedTaps() {
         return !scenarios.isEmpty()
+                || traffic.refunds().ratio() > 0
                 || context.getCounters().toSortedMap().keySet().stream().anyMatch(name -> name.endsWith("_taps"));
     }
 

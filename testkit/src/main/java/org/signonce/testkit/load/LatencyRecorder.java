@@ -8,19 +8,26 @@ import org.signonce.testkit.report.AttemptStatistics;
 /** One load thread's clock and statistics. Times are nanoseconds since the start of the measured interval. */
 final class LatencyRecorder {
     private final Environment environment;
-    private final long originNanos;
     private final List<AttemptStatistics> seconds;
 
     /** Takes the attempts of the warm-up and the retries after the end, so that they run the same code. */
     private final AttemptStatistics unmeasured = new AttemptStatistics();
 
-    /** {@code startTimeMillis} is the Unix time at which the measured interval begins. */
-    LatencyRecorder(Environment environment, long startTimeMillis, int durationSeconds) {
+    private long originNanos;
+
+    LatencyRecorder(Environment environment, int durationSeconds) {
         this.environment = environment;
-        this.originNanos =
-                environment.getMonotonicNanos() + (startTimeMillis - environment.getWallMillis()) * 1_000_000;
         this.seconds =
                 Stream.generate(AttemptStatistics::new).limit(durationSeconds).toList();
+    }
+
+    /** Sets the Unix time at which the measured interval begins. It must precede the first attempt. */
+    void setStartTime(long startTimeMillis) {
+        originNanos = environment.getMonotonicNanos() + (startTimeMillis - environment.getWallMillis()) * 1_000_000;
+    }
+
+    boolean isMeasured(long nanos) {
+        return nanos >= 0 && nanos < seconds.size() * 1_000_000_000L;
     }
 
     long getElapsedNanos() {
@@ -29,8 +36,7 @@ final class LatencyRecorder {
 
     /** Returns the statistics to which an attempt with this scheduled send time belongs. */
     AttemptStatistics getStatistics(long scheduledNanos) {
-        long second = Math.floorDiv(scheduledNanos, 1_000_000_000L);
-        return second >= 0 && second < seconds.size() ? seconds.get((int) second) : unmeasured;
+        return isMeasured(scheduledNanos) ? seconds.get((int) (scheduledNanos / 1_000_000_000L)) : unmeasured;
     }
 
     void recordAccepted(long scheduledNanos) {

@@ -6,9 +6,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.testkit.load.ShopperModel.Purchase;
 import org.signonce.testkit.report.AttemptStatistics;
 import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.terminal.SeparateTerminalPool;
+import org.signonce.testkit.terminal.SharedTerminalPool;
+import org.signonce.testkit.terminal.TerminalContext;
+import org.signonce.testkit.terminal.TerminalPool;
+import org.signonce.testkit.workload.TerminalSpec;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** One load thread: it starts each purchase at its scheduled time, whatever happened to the earlier ones. */
@@ -21,30 +27,36 @@ final class LoadThread {
      *
      * @param threadId unique among all workers
      * @param rateShare this thread's share of the workload's rate
+     * @param firstTerminalId the first of this thread's {@code terminalCount} separate terminals
      */
-    record Assignment(long threadId, double rateShare, double hottestWalletProbability, WalletPool wallets) {}
+    record Assignment(
+            long threadId,
+            double rateShare,
+            double hottestWalletProbability,
+            WalletPool wallets,
+            int firstTerminalId,
+            int terminalCount) {}
 
     private final Environment environment;
     private final TrafficSpec traffic;
     private final LatencyRecorder recorder;
-    private final ArrivalProcess arrivals;
+    private final double rateShare;
+    private final SplittableRandom arrivalRandom;
+    private final TerminalPool terminals;
     private final ShopperModel shoppers;
     private final TapDriver driver;
     private final Duration tickInterval;
+    private boolean hasArrivals = true;
+    private long connectionCount;
     private long maxLagNanos;
     private long unsentCount;
     private long unfundedCount;
 
     /** Runs on the event loop, as do all other methods. */
-    LoadThread(
-            Environment environment,
-            RunContext context,
-            Assignment assignment,
-            WalletFunding funding,
-            long startTimeMillis) {
+    LoadThread(ProductionEnvironment environment, RunContext context, Assignment assignment, WalletFunding funding) {
         this.environment = environment;
         this.traffic = context.getWorkload().traffic();
-        this.recorder = new LatencyRecorder(environment, startTimeMillis, traffic.sumDurationSeconds());
+        this.recorder = new LatencyRecorder(environment, traffic.sumDurationSeconds());
         this.tickInterval = Duration.ofNanos(traffic.terminalFlushIntervalMicros() * 1_000L);
         var random = new SplittableRandom(
                 new SplittableRandom(context.getWorkload().seed()).nextLong() ^ assignment.threadId());
@@ -56,32 +68,68 @@ final class LoadThread {
                 environment,
                 random.split());
         HistoryWriter history = context.createHistoryWriter("thread-" + assignment.threadId());
+        this.rateShare = assignment.rateShare();
+        this.arrivalRandom = random.split();
         this.driver = new TapDriver(
                 environment,
                 context,
-                new TapDriver.ThreadState(assignment.threadId(), assignment.wallets(), shoppers, recorder, history));
-        long warmupStartNanos = Math.clamp(recorder.getElapsedNanos(), traffic.warmupSeconds() * -1_000_000_000L, 0);
-        this.arrivals = new ArrivalProcess(traffic, assignment.rateShare(), warmupStartNanos, random.split());
+                new TapDriver.ThreadState(assignment.wallets(), shoppers, recorder, history),
+                listener -> {
+                    var terminalContext = new TerminalContext(
+                            environment,
+                            context.getDirectory(),
+                            context.getWorkload().traffic(),
+                            listener);
+                    return assignment.terminalCount() > 0
+                            ? new SeparateTerminalPool(
+                                    terminalContext,
+                                    context,
+                                    assignment.firstTerminalId(),
+                                    assignment.terminalCount(),
+                                    random.split())
+                            : new SharedTerminalPool(terminalContext, context.getMerchants(), assignment.threadId());
+                });
+        this.terminals = driver.getTerminals();
     }
 
-    void startDuePurchases() {
+    void connect(Runnable onFinished) {
+        terminals.connect(onFinished);
+    }
+
+    /** Starts the warm-up, which leads into the measured interval at Unix time {@code startTimeMillis}. */
+    void start(long startTimeMillis) {
+        recorder.setStartTime(startTimeMillis);
+        for (TerminalSpec.Reconnection reconnection : traffic.terminals().reconnections()) {
+            if (reconnection.atSeconds() < traffic.sumDurationSeconds()) {
+                long delayNanos = (long) (reconnection.atSeconds() * 1e9) - recorder.getElapsedNanos();
+                environment.schedule(Duration.ofNanos(delayNanos), () -> terminals.reconnect(reconnection.share()));
+            }
+        }
+        long warmupStartNanos = Math.clamp(recorder.getElapsedNanos(), traffic.warmupSeconds() * -1_000_000_000L, 0);
+        startDuePurchases(new ArrivalProcess(traffic, rateShare, warmupStartNanos, arrivalRandom));
+    }
+
+    private void startDuePurchases(ArrivalProcess arrivals) {
         long nowNanos = recorder.getElapsedNanos();
         for (int count = 0; !arrivals.isFinished() && arrivals.getTimeNanos() <= nowNanos; count++) {
             if (count == MAX_PURCHASES_PER_TICK) {
-                environment.schedule(Duration.ZERO, this::startDuePurchases);
+                environment.schedule(Duration.ZERO, () -> startDuePurchases(arrivals));
                 return;
             }
-            startPurchase(arrivals.getTimeNanos(), nowNanos - arrivals.getTimeNanos());
+            startPurchase(arrivals, nowNanos - arrivals.getTimeNanos());
             arrivals.advance();
         }
-        if (!arrivals.isFinished()) {
+        if (arrivals.isFinished()) {
+            hasArrivals = false;
+            connectionCount = terminals.countConnections();
+        } else {
             long remainingNanos = nowNanos + tickInterval.toNanos() - recorder.getElapsedNanos();
-            environment.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), this::startDuePurchases);
+            environment.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), () -> startDuePurchases(arrivals));
         }
     }
 
     int countUnfinished() {
-        return driver.countUnfinished() + (arrivals.isFinished() ? 0 : 1);
+        return driver.countUnfinished() + (hasArrivals ? 1 : 0);
     }
 
     List<AttemptStatistics> getSeconds() {
@@ -89,14 +137,17 @@ final class LoadThread {
     }
 
     Map<String, Long> getCounters() {
-        return Map.of(
-                "max_generator_lag_ms", maxLagNanos / 1_000_000,
-                "unsent_attempts", unsentCount,
-                "unfunded_attempts", unfundedCount);
+        Map<String, Long> counters = driver.getCounters();
+        counters.put("max_generator_lag_ms", maxLagNanos / 1_000_000);
+        counters.put("unsent_attempts", unsentCount);
+        counters.put("unfunded_attempts", unfundedCount);
+        counters.put("terminal_connections", connectionCount);
+        return counters;
     }
 
     /** An attempt that cannot be sent still counts as a failed one, so an overloaded generator lowers the ratios. */
-    private void startPurchase(long scheduledNanos, long lagNanos) {
+    private void startPurchase(ArrivalProcess arrivals, long lagNanos) {
+        long scheduledNanos = arrivals.getTimeNanos();
         if (scheduledNanos >= 0) {
             maxLagNanos = Math.max(maxLagNanos, lagNanos);
         }
@@ -107,7 +158,7 @@ final class LoadThread {
             recorder.getStatistics(scheduledNanos).recordAttempt();
             return;
         }
-        Purchase purchase = shoppers.drawPurchase(arrivals.drawBurstIndex());
+        Purchase purchase = shoppers.drawPurchase(terminals, arrivals.drawBurstIndex());
         if (purchase == null) {
             unfundedCount++;
             recorder.getStatistics(scheduledNanos).recordAttempt();

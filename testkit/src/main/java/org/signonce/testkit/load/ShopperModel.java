@@ -4,14 +4,16 @@ import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.signonce.testkit.terminal.TerminalPool;
+import org.signonce.testkit.workload.SkewedSampler;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** Decides who pays whom and how much on one load thread, and when a wallet tops up. */
 final class ShopperModel {
     private static final int MAX_WALLET_DRAWS = 64;
 
-    /** One payment that a shopper intends; {@code gateIndex} selects one of the merchant's two terminals. */
-    record Purchase(int walletRank, int merchantIndex, int gateIndex, int amount, int inputCount, int retryCount) {}
+    /** One payment that a shopper intends. */
+    record Purchase(int walletRank, int terminalIndex, int amount, int inputCount, int retryCount) {}
 
     private final TrafficSpec traffic;
     private final WalletPool wallets;
@@ -20,7 +22,6 @@ final class ShopperModel {
     private final RandomGenerator random;
     private final double hottestWalletProbability;
     private final SkewedSampler walletSampler;
-    private final SkewedSampler merchantSampler;
     private final BitSet ranksToppingUp = new BitSet();
 
     ShopperModel(
@@ -38,13 +39,11 @@ final class ShopperModel {
         this.random = random;
         this.walletSampler =
                 new SkewedSampler(wallets.getCount(), traffic.wallets().skew());
-        this.merchantSampler = new SkewedSampler(
-                traffic.merchants().count(), traffic.merchants().skew());
     }
 
     /** Returns null if the drawn wallets are all empty. {@code burstIndex} is negative outside a burst. */
     @Nullable
-    Purchase drawPurchase(int burstIndex) {
+    Purchase drawPurchase(TerminalPool terminals, int burstIndex) {
         int amount = drawUniform(traffic.amount());
         int rank = drawBoolean(hottestWalletProbability) ? 0 : walletSampler.drawRank(random);
         for (int drawCount = 1; !wallets.canPay(rank, amount); drawCount++) {
@@ -57,24 +56,22 @@ final class ShopperModel {
         if (drawBoolean(traffic.topUpRatio())) {
             startTopUp(rank);
         }
-        return new Purchase(rank, drawMerchant(burstIndex), 0, amount, drawUniform(traffic.inputsPerSpend()), 0);
+        return new Purchase(
+                rank, terminals.drawTerminalIndex(burstIndex, random), amount, traffic.drawInputCount(random), 0);
     }
 
     /** Returns the shopper's next attempt after a failed tap, or null if the shopper gives up. */
     @Nullable
-    Purchase drawRetry(Purchase failed) {
+    Purchase drawRetry(TerminalPool terminals, Purchase failed) {
         TrafficSpec.Retries retries = traffic.retries();
         if (failed.retryCount() >= retries.maxCount() || !drawBoolean(retries.ratio())) {
             return null;
         }
-        int gateIndex = drawBoolean(retries.otherGateRatio()) ? 1 - failed.gateIndex() : failed.gateIndex();
+        int terminalIndex = drawBoolean(retries.otherGateRatio())
+                ? terminals.findOtherTerminalIndex(failed.terminalIndex())
+                : failed.terminalIndex();
         return new Purchase(
-                failed.walletRank(),
-                failed.merchantIndex(),
-                gateIndex,
-                failed.amount(),
-                failed.inputCount(),
-                failed.retryCount() + 1);
+                failed.walletRank(), terminalIndex, failed.amount(), failed.inputCount(), failed.retryCount() + 1);
     }
 
     int drawUniformWalletRank() {
@@ -83,15 +80,6 @@ final class ShopperModel {
 
     boolean drawBoolean(double probability) {
         return probability > 0 && random.nextDouble() < probability;
-    }
-
-    private int drawMerchant(int burstIndex) {
-        TrafficSpec.Population merchants = traffic.merchants();
-        if (burstIndex >= 0) {
-            int stationSize = traffic.bursts().merchantCount();
-            return (int) (((long) burstIndex * stationSize + random.nextInt(stationSize)) % merchants.count());
-        }
-        return drawBoolean(merchants.hottestShare()) ? 0 : merchantSampler.drawRank(random);
     }
 
     private int drawUniform(TrafficSpec.Range range) {

@@ -1,18 +1,18 @@
 package org.signonce.testkit.load;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
-import org.signonce.client.gateway.GatewayClient;
-import org.signonce.client.terminal.Tap;
+import org.signonce.client.Invoice;
 import org.signonce.client.terminal.TapResult;
-import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
-import org.signonce.client.terminal.TerminalObserver;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
@@ -21,86 +21,99 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
-import org.signonce.protocol.api.gateway.SettlementOutcome;
-import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.testkit.load.ShopperModel.Purchase;
+import org.signonce.testkit.report.ReportBuilder;
 import org.signonce.testkit.report.RunCounters;
-import org.signonce.testkit.run.Merchants;
 import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.terminal.LoadTerminal;
+import org.signonce.testkit.terminal.TerminalListener;
+import org.signonce.testkit.terminal.TerminalPool;
 import org.signonce.testkit.workload.TrafficSpec;
 
-/** Takes purchases through a production {@link TerminalHost} and records each outcome. Runs on one event loop. */
-final class TapDriver implements TerminalObserver {
-    /** Taps start once per tick. The log may be written more often, so that their intents do not wait a second time. */
-    private static final int WRITES_PER_TICK = 4;
+/** Takes purchases through one load thread's terminals and records each outcome. Runs on one event loop. */
+final class TapDriver implements TerminalListener {
+    /** Encoding every payment once more, only for its size, would slow the generator. */
+    private static final int TAPS_PER_SIZE_SAMPLE = 32;
 
-    private static final int GATES_PER_MERCHANT = 2;
     private static final long MAX_ABORT_DELAY_NANOS = 20_000_000;
     private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(1);
     private static final int MAX_TRANSFER_ATTEMPTS = 20;
 
-    /** The collaborators that belong to one load thread; {@code threadId} is unique among all workers. */
-    record ThreadState(
-            long threadId,
-            WalletPool wallets,
-            ShopperModel shoppers,
-            LatencyRecorder recorder,
-            HistoryWriter history) {}
+    /** The collaborators that belong to one load thread. */
+    record ThreadState(WalletPool wallets, ShopperModel shoppers, LatencyRecorder recorder, HistoryWriter history) {}
 
     private final Environment environment;
     private final NetworkDirectory directory;
     private final TrafficSpec traffic;
-    private final Merchants merchants;
     private final RunCounters counters;
     private final ThreadState state;
-    private final TerminalHost terminals;
-    private final GatewayClient duplicateSender;
-    private final @Nullable GatewayCredential[] credentials;
+    private final TerminalPool terminals;
+    private final TerminalHost transferHost;
+    private final RefundDriver refunds;
+    private final Map<String, Long> paymentSizeCounts = new HashMap<>();
     private int openAttemptCount;
+    private long measuredTapCount;
+    private long measuredRequestCount;
 
-    TapDriver(Environment environment, RunContext context, ThreadState state) {
+    TapDriver(
+            Environment environment,
+            RunContext context,
+            ThreadState state,
+            Function<TerminalListener, TerminalPool> poolFactory) {
         this.environment = environment;
         this.directory = context.getDirectory();
         this.traffic = context.getWorkload().traffic();
-        this.merchants = context.getMerchants();
         this.counters = context.getCounters();
         this.state = state;
-        this.duplicateSender = new GatewayClient(environment);
-        this.credentials = new GatewayCredential[merchants.getCount() * GATES_PER_MERCHANT];
-        TerminalConfig config = TerminalConfig.DEFAULT
-                .withFlushIntervalMicros(traffic.terminalFlushIntervalMicros() / WRITES_PER_TICK)
-                .withThrottle(traffic.terminalThrottle());
-        this.terminals = TerminalHost.open(environment, directory, config, (_, _) -> null, this);
+        this.terminals = poolFactory.apply(this);
+        this.transferHost = terminals.getSharedHost().getHost();
+        this.refunds = new RefundDriver(environment, context, transferHost, state.history());
     }
 
-    /** Returns the attempts without a final outcome plus the reversals without a receipt. */
+    TerminalPool getTerminals() {
+        return terminals;
+    }
+
+    /** Returns the attempts and refunds without a final outcome plus the reversals without a receipt. */
     int countUnfinished() {
-        return openAttemptCount + terminals.getPendingReversalCount();
+        return openAttemptCount + terminals.countPendingReversals() + refunds.countUnfinished();
+    }
+
+    /** Returns a new map with the counts of the measured interval. */
+    Map<String, Long> getCounters() {
+        Map<String, Long> counts = new HashMap<>(paymentSizeCounts);
+        counts.put(ReportBuilder.TAP_COUNTER, measuredTapCount);
+        counts.put(ReportBuilder.REQUEST_COUNTER, measuredRequestCount);
+        return counts;
     }
 
     /** Starts a purchase whose scheduled send time has passed; {@code timeout} is what remains of the tap timeout. */
     void startPurchase(Purchase purchase, long scheduledNanos, Duration timeout) {
         openAttemptCount++;
+        boolean isInInterval = state.recorder().isMeasured(scheduledNanos);
+        boolean samplesSize = isInInterval && measuredTapCount++ % TAPS_PER_SIZE_SAMPLE == 0;
         if (purchase.retryCount() == 0 && state.shoppers().drawBoolean(traffic.walletToWalletRatio())) {
             startTransfer(purchase, scheduledNanos, timeout);
             return;
         }
-        if (!terminals.hasCapacity()) {
+        LoadTerminal terminal = terminals.getTerminal(purchase.terminalIndex());
+        if (!terminal.hasCapacity()) {
             refuseBeforeInvoice(purchase, scheduledNanos);
             return;
         }
-        GatewayCredential credential = getCredential(purchase);
-        Tap tap = terminals.beginTap(credential, purchase.amount());
-        Payment payment = signPayment(
-                purchase,
-                new Payee.Account(credential.merchant()),
-                tap.getInvoice().paymentId());
+        Function<Invoice, Payment> wallet = invoice -> {
+            Payment payment = signPayment(purchase, new Payee.Account(invoice.merchant()), invoice.paymentId());
+            if (samplesSize) {
+                paymentSizeCounts.merge(ReportBuilder.PAYMENT_BYTES_PREFIX + payment.encode().length, 1L, Long::sum);
+            }
+            return payment;
+        };
         // A shopper who walks away does not wait for an answer, so the tap is checked but not measured.
         boolean isMeasured = !state.shoppers().drawBoolean(traffic.abortRatio());
-        terminals.submit(tap, payment, timeout, result -> {
+        Runnable abort = terminal.submitTap(purchase.amount(), wallet, timeout, (payment, result) -> {
             if (isMeasured) {
                 recordResult(scheduledNanos, result.isAccepted(), result.refusal());
             }
@@ -110,28 +123,43 @@ final class TapDriver implements TerminalObserver {
             state.recorder().getStatistics(scheduledNanos).recordAttempt();
         } else {
             long delayNanos = environment.getRandom().nextLong(MAX_ABORT_DELAY_NANOS);
-            environment.schedule(Duration.ofNanos(delayNanos), () -> terminals.abort(tap));
+            environment.schedule(Duration.ofNanos(delayNanos), abort);
         }
     }
 
     @Override
-    public void onSent(Tap tap, Payment payment) {
+    public void onSent(GatewayCredential credential, Payment payment) {
         if (!state.shoppers().drawBoolean(traffic.duplicateRatio())) {
             return;
         }
         int groupIndex = directory.getGatewayGroupIndex(payment.spend().partitionKey());
         List<Endpoint> gateways = directory.gatewayGroups().get(groupIndex).members();
-        var request = PaymentRequest.ofTerminal(
-                tap.getCredential(), payment, tap.getInvoice().amount(), traffic.tapTimeoutMillis());
-        duplicateSender.submitPayments(
-                gateways.get(environment.getRandom().nextInt(gateways.size())),
-                List.of(request),
-                (_, _) -> counters.increment("duplicates"));
+        var request =
+                PaymentRequest.ofTerminal(credential, payment, payment.spend().amount(), traffic.tapTimeoutMillis());
+        terminals
+                .getSharedHost()
+                .getClient()
+                .submitPayments(
+                        gateways.get(environment.getRandom().nextInt(gateways.size())),
+                        List.of(request),
+                        (_, _) -> counters.increment("duplicates"));
     }
 
     @Override
-    public void onReversalFinished(SignedSpend signedSpend, SettlementOutcome outcome) {
-        if (outcome.isReversed()) {
+    public void onRequestsSent(int count) {
+        if (count > 0 && state.recorder().isMeasured(state.recorder().getElapsedNanos())) {
+            measuredRequestCount += count;
+        }
+    }
+
+    @Override
+    public void countEvent(String counterName) {
+        counters.increment(counterName);
+    }
+
+    @Override
+    public void onReversalFinished(SignedSpend signedSpend, boolean isReversed) {
+        if (isReversed) {
             state.history().recordReversalReceipt(signedSpend.spend().encode(), environment.getWallMillis());
         } else {
             counters.increment("refused_reversals");
@@ -143,8 +171,15 @@ final class TapDriver implements TerminalObserver {
         openAttemptCount--;
         state.recorder().getStatistics(scheduledNanos).recordAttempt();
         recordResult(scheduledNanos, false, RefusalCode.OVERLOADED);
+        recordTerminalRefusal(purchase);
+        scheduleRetry(purchase);
+    }
+
+    private void recordTerminalRefusal(Purchase purchase) {
         counters.increment("taps_refused_by_terminal");
-        scheduleRetry(state.shoppers().drawRetry(purchase));
+        state.history()
+                .recordTerminalRefusal(
+                        state.wallets().getCommitteeId(purchase.walletRank()), environment.getWallMillis());
     }
 
     private void finishTap(Purchase purchase, Payment payment, TapResult result) {
@@ -158,20 +193,26 @@ final class TapDriver implements TerminalObserver {
         // A spend that the terminal refused without sending it is unknown to the network and needs no reversal.
         if (result.isAccepted() || result.reversing()) {
             recordTap(payment, outcome);
+        } else if (outcome == TapOutcome.REFUSED) {
+            recordTerminalRefusal(purchase);
+        }
+        if (result.isAccepted()
+                && state.shoppers().drawBoolean(traffic.refunds().ratio())) {
+            refunds.scheduleRefund(terminals.getMerchantIndex(purchase.terminalIndex()), payment.spend());
         }
         if (state.shoppers().drawBoolean(traffic.statusQueryRatio())) {
-            terminals.getPaymentStatus(
-                    new StatusRequest(getCredential(purchase), payment.spend()),
-                    Duration.ofSeconds(3),
-                    _ -> counters.increment("status_queries"));
+            terminals
+                    .getTerminal(purchase.terminalIndex())
+                    .queryStatus(payment.spend(), () -> counters.increment("status_queries"));
         }
         if (!result.isAccepted()) {
             counters.increment(outcome.name().toLowerCase(Locale.ROOT) + "_taps");
-            scheduleRetry(state.shoppers().drawRetry(purchase));
+            scheduleRetry(purchase);
         }
     }
 
-    private void scheduleRetry(@Nullable Purchase retry) {
+    private void scheduleRetry(Purchase failed) {
+        Purchase retry = state.shoppers().drawRetry(terminals, failed);
         if (retry == null) {
             return;
         }
@@ -193,7 +234,7 @@ final class TapDriver implements TerminalObserver {
         Payment payment = signPayment(purchase, payee, PaymentId.createRandom(0, environment.getRandom()));
         counters.increment("wallet_to_wallet_transfers");
         state.recorder().getStatistics(scheduledNanos).recordAttempt();
-        terminals.submitTransfer(payment, timeout, outcome -> {
+        transferHost.submitTransfer(payment, timeout, outcome -> {
             recordResult(scheduledNanos, outcome.isAccepted(), outcome.refusal());
             continueTransfer(payment, outcome, 1);
         });
@@ -208,7 +249,7 @@ final class TapDriver implements TerminalObserver {
         }
         environment.schedule(
                 TRANSFER_RETRY_DELAY,
-                () -> terminals.submitTransfer(
+                () -> transferHost.submitTransfer(
                         payment,
                         Duration.ofMillis(traffic.tapTimeoutMillis()),
                         nextOutcome -> continueTransfer(payment, nextOutcome, attemptCount + 1)));
@@ -237,16 +278,5 @@ final class TapDriver implements TerminalObserver {
                         outcome,
                         0,
                         environment.getWallMillis());
-    }
-
-    private GatewayCredential getCredential(Purchase purchase) {
-        int index = purchase.merchantIndex() * GATES_PER_MERCHANT + purchase.gateIndex();
-        GatewayCredential credential = credentials[index];
-        if (credential == null) {
-            long terminalId = state.threadId() * GATES_PER_MERCHANT + purchase.gateIndex();
-            credential = merchants.issueTerminalCredential(purchase.merchantIndex(), terminalId);
-            credentials[index] = credential;
-        }
-        return credential;
     }
 }

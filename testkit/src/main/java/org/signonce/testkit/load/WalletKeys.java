@@ -73,6 +73,16 @@ public final class WalletKeys {
         return deriveCandidateKey(candidateNumbers[walletIndex]);
     }
 
+    /** Divides the wallets into {@code groupCount} groups of equal size, each with partition keys of the whole range. */
+    List<int[]> divideEvenly(int groupCount) {
+        // Consecutive wallets cycle through the committees, so each group takes a block of them.
+        return IntStream.range(0, groupCount)
+                .mapToObj(group -> IntStream.range((int) ((long) getCount() * group / groupCount), (int)
+                                ((long) getCount() * (group + 1) / groupCount))
+                        .toArray())
+                .toList();
+    }
+
     /** Divides the wallets into {@code groupCount} groups of equal size with contiguous partition keys. */
     List<int[]> divideByPartitionKey(int groupCount) {
         long[] sortedKeys = partitionKeys.clone();

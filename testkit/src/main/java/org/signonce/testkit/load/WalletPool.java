@@ -56,6 +56,10 @@ final class WalletPool {
         return walletIndexes[rank];
     }
 
+    int getCommitteeId(int rank) {
+        return keys.getCommitteeId(walletIndexes[rank]);
+    }
+
     /** The first lock takes the largest part of every spend, so it runs out first. */
     boolean canPay(int rank, long amount) {
         return nextOffsets[rank * locksPerWallet] + amount <= lockAmount;

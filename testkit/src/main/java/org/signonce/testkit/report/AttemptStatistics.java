@@ -3,7 +3,9 @@ package org.signonce.testkit.report;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -21,6 +23,19 @@ public final class AttemptStatistics {
     private long attempted;
     private long acceptedInTime;
     private long refused;
+
+    /** Returns new statistics that add up the lists second by second. The lists must have one length. */
+    public static List<AttemptStatistics> sumSeconds(List<List<AttemptStatistics>> parts) {
+        List<AttemptStatistics> sums = new ArrayList<>();
+        for (int second = 0; second < parts.getFirst().size(); second++) {
+            var sum = new AttemptStatistics();
+            for (List<AttemptStatistics> part : parts) {
+                sum.add(part.get(second));
+            }
+            sums.add(sum);
+        }
+        return sums;
+    }
 
     public void recordAttempt() {
         attempted++;

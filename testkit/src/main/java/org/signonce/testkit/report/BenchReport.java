@@ -29,6 +29,10 @@ public record BenchReport(
         long reclaims,
         long reversals,
         @JsonProperty("max_evidence_delay_ms") long maxEvidenceDelayMillis,
+        long terminalConnections,
+        double requestsPerTap,
+        PaymentBytes paymentBytes,
+        @JsonProperty("settlement_lag_ms") SettlementLag settlementLagMillis,
         Map<String, Double> diskWriteBytesPerTransfer,
         Map<String, Double> diskGrowthBytesPerTransfer,
         Map<String, Long> maxResidentBytes,
@@ -48,6 +52,12 @@ public record BenchReport(
                     statistics.getLatencyMillis(100));
         }
     }
+
+    /** The size of what a wallet hands to a terminal. */
+    public record PaymentBytes(long p50, long max) {}
+
+    /** Percentiles of the time from a tap's acceptance to its confirmation. */
+    public record SettlementLag(long p50, long p99) {}
 
     /** One phase of the workload; {@code goodputPerSecond} counts the attempts that were accepted within 300 ms. */
     public record Phase(
@@ -76,6 +86,7 @@ public record BenchReport(
                 Rate          %.0f accepted/s
                 Success       %.5f within 300 ms; %.5f in the worst 10 s window
                 Latency       p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms
+                Terminals     %d connections, %.3f requests per tap
                 CPU           us per transfer: %s; one verification: %.1f us
                 Faults        %d, and %d shard reconfigurations
                 Adversaries   %d conflict probes, %d races, %d double certificates
@@ -93,6 +104,8 @@ public record BenchReport(
                         latencyMillis.p99(),
                         latencyMillis.p999(),
                         latencyMillis.max(),
+                        terminalConnections,
+                        requestsPerTap,
                         cpuUsPerTransfer,
                         verifyUs,
                         faultsInjected,

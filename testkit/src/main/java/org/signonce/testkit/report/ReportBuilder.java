@@ -2,9 +2,11 @@ package org.signonce.testkit.report;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.checker.CheckReport;
@@ -12,10 +14,18 @@ import org.signonce.testkit.workload.TrafficSpec;
 
 /** Merges the results of a run's workers into its report. */
 public final class ReportBuilder {
+    /** The counters of the taps in the measured interval, and of the payment and reversal requests sent in it. */
+    public static final String TAP_COUNTER = "taps";
+
+    public static final String REQUEST_COUNTER = "terminal_requests";
+
+    /** Followed by a size in bytes, it names the counter of the sampled payments of that size. */
+    public static final String PAYMENT_BYTES_PREFIX = "payment_bytes.";
+
     private static final int WINDOW_SECONDS = 10;
 
     private final List<WorkerResult> workers;
-    private final List<AttemptStatistics> seconds = new ArrayList<>();
+    private final List<AttemptStatistics> seconds;
     private final AttemptStatistics total = new AttemptStatistics();
     private final CheckReport check;
     private final RunCounters counters = new RunCounters();
@@ -24,14 +34,9 @@ public final class ReportBuilder {
     public ReportBuilder(List<WorkerResult> workers) {
         requireCompleteRun(workers);
         this.workers = workers;
-        for (int second = 0; second < workers.getFirst().seconds().size(); second++) {
-            var statistics = new AttemptStatistics();
-            for (WorkerResult worker : workers) {
-                statistics.add(worker.seconds().get(second));
-            }
-            seconds.add(statistics);
-            total.add(statistics);
-        }
+        this.seconds = AttemptStatistics.sumSeconds(
+                workers.stream().map(WorkerResult::seconds).toList());
+        seconds.forEach(total::add);
         this.check = CheckReport.merge(workers.stream().map(WorkerResult::check).toList());
         workers.forEach(worker -> counters.addAll(worker.counters()));
         check.counts().forEach((name, count) -> counters.add("history." + name, count));
@@ -75,6 +80,13 @@ public final class ReportBuilder {
                 check.reclaims(),
                 check.reversals(),
                 check.maxEvidenceDelayMillis(),
+                counters.getValue("terminal_connections"),
+                Math.round(1_000.0 * counters.getValue(REQUEST_COUNTER) / Math.max(1, counters.getValue(TAP_COUNTER)))
+                        / 1_000.0,
+                summarizePaymentBytes(),
+                new BenchReport.SettlementLag(
+                        findPercentile(check.settlementLagCounts(), 50),
+                        findPercentile(check.settlementLagCounts(), 99)),
                 divideByTransfers(usage.diskWriteBytes()),
                 divideByTransfers(usage.diskGrowthBytes()),
                 usage.maxResidentBytes(),
@@ -86,6 +98,29 @@ public final class ReportBuilder {
                         .map(second -> new BenchReport.Second(
                                 second.getAttempted(), second.getAcceptedInTime(), BenchReport.Latency.of(second)))
                         .toList());
+    }
+
+    private BenchReport.PaymentBytes summarizePaymentBytes() {
+        Map<Long, Long> countsBySize = new HashMap<>();
+        counters.toSortedMap().forEach((name, count) -> {
+            if (name.startsWith(PAYMENT_BYTES_PREFIX)) {
+                countsBySize.put(Long.parseLong(name.substring(PAYMENT_BYTES_PREFIX.length())), count);
+            }
+        });
+        return new BenchReport.PaymentBytes(findPercentile(countsBySize, 50), findPercentile(countsBySize, 100));
+    }
+
+    /** Returns 0 if there are no values. */
+    private static long findPercentile(Map<Long, Long> countsByValue, int percentile) {
+        long remainingCount = Math.ceilDiv(
+                countsByValue.values().stream().mapToLong(Long::longValue).sum() * percentile, 100);
+        for (Map.Entry<Long, Long> entry : new TreeMap<>(countsByValue).entrySet()) {
+            remainingCount -= entry.getValue();
+            if (remainingCount <= 0) {
+                return entry.getKey();
+            }
+        }
+        return 0;
     }
 
     private static void requireCompleteRun(List<WorkerResult> workers) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the processes of this machine from outside. It samples repeatedly, so a process that is killed and restarted
@@ -20,7 +21,7 @@ public final class UsageMonitor {
     private static final long SAMPLE_INTERVAL_MILLIS = 500;
 
     /** A node or load generator; {@code process} is empty while it is down. */
-    public record Subject(String role, Path dataDirectory, Supplier<Optional<ProcessHandle>> process) {}
+    public record Subject(String role, @Nullable Path dataDirectory, Supplier<Optional<ProcessHandle>> process) {}
 
     private record Sample(long cpuMicros, long diskWriteBytes) {}
 
@@ -88,8 +89,10 @@ public final class UsageMonitor {
 
     private void addDirectorySizes(int sign) {
         for (Subject subject : subjects) {
-            diskGrowthBytes.merge(
-                    subject.role(), sign * sumFileBytes(subject.dataDirectory().toFile()), Long::sum);
+            Path directory = subject.dataDirectory();
+            if (directory != null) {
+                diskGrowthBytes.merge(subject.role(), sign * sumFileBytes(directory.toFile()), Long::sum);
+            }
         }
     }
 

@@ -31,6 +31,7 @@ public final class RunContext implements AutoCloseable {
 
     private final Workload workload;
     private final BenchOptions options;
+    private final Path scratchDirectory;
     private final LocalCluster cluster;
     private final NetworkDirectory directory;
     private final RunCounters counters = new RunCounters();
@@ -44,6 +45,13 @@ public final class RunContext implements AutoCloseable {
     private final Merchants merchants;
 
     public RunContext(Workload workload, BenchOptions options, LocalCluster cluster) throws IOException {
+        this(workload, options, cluster, "");
+    }
+
+    /** For one of a worker's several processes, whose files go in the subdirectory {@code processName}. */
+    public RunContext(Workload workload, BenchOptions options, LocalCluster cluster, String processName)
+            throws IOException {
+        this.scratchDirectory = options.getClientDirectory().resolve(processName);
         this.workload = workload;
         this.options = options;
         this.cluster = cluster;
@@ -101,7 +109,7 @@ public final class RunContext implements AutoCloseable {
 
     /** Returns a directory for this run's files, which {@code name} must identify within the worker. */
     public Path resolveScratchDirectory(String name) {
-        return options.getClientDirectory().resolve(name);
+        return scratchDirectory.resolve(name);
     }
 
     /** Creates an anonymous environment with its own empty storage. */

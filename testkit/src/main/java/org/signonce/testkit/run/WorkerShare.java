@@ -19,6 +19,11 @@ public record WorkerShare(int index, int count) {
         return new KeyRange(Math.ceilDiv(keyCount * index, count), Math.ceilDiv(keyCount * (index + 1), count));
     }
 
+    /** Returns the sum of the earlier workers' parts of {@code total}. */
+    public int findFirstIndex(long total) {
+        return Math.toIntExact(total * index / count);
+    }
+
     /** Returns this worker's part of {@code total}; the parts of all workers add up to it. */
     public int divideCount(long total) {
         return Math.toIntExact(total * (index + 1) / count - total * index / count);

@@ -4,6 +4,7 @@ import static org.signonce.testkit.workload.RangeChecks.requireRange;
 import static org.signonce.testkit.workload.RangeChecks.requireRatio;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** The honest traffic of a workload. docs/workloads.md describes every key. */
 public record TrafficSpec(
@@ -12,8 +13,10 @@ public record TrafficSpec(
         Bursts bursts,
         Population wallets,
         Population merchants,
+        TerminalSpec terminals,
         Range amount,
         Range inputsPerSpend,
+        List<Double> inputCountWeights,
         long lockAmount,
         long lockLifetimeMillis,
         int tapTimeoutMillis,
@@ -22,9 +25,11 @@ public record TrafficSpec(
         double duplicateRatio,
         double abortRatio,
         Retries retries,
+        Refunds refunds,
         double statusQueryRatio,
         double floodRatePerSecond,
         int loadThreads,
+        int loadProcesses,
         int terminalFlushIntervalMicros,
         boolean terminalThrottle) {
     private static final int MAX_DURATION_SECONDS = 86_400;
@@ -36,8 +41,10 @@ public record TrafficSpec(
             new Bursts(5_000, 400, 1.3, 20),
             /* wallets= */ new Population(100_000, 0.8, 0),
             /* merchants= */ new Population(14_000, 0.9, 0),
+            TerminalSpec.DEFAULT,
             /* amount= */ new Range(100, 900),
             /* inputsPerSpend= */ new Range(1, 1),
+            /* inputCountWeights= */ List.of(),
             /* lockAmount= */ 2_000_000_000L,
             /* lockLifetimeMillis= */ 30 * 86_400_000L,
             /* tapTimeoutMillis= */ 2_000,
@@ -46,9 +53,11 @@ public record TrafficSpec(
             /* duplicateRatio= */ 0,
             /* abortRatio= */ 0,
             new Retries(0, 0.5, 2, 500),
+            new Refunds(0, 1_000),
             /* statusQueryRatio= */ 0,
             /* floodRatePerSecond= */ 0,
             /* loadThreads= */ 0,
+            /* loadProcesses= */ 0,
             /* terminalFlushIntervalMicros= */ 4_000,
             /* terminalThrottle= */ true);
 
@@ -102,7 +111,17 @@ public record TrafficSpec(
         }
     }
 
+    /** The share of accepted taps that the merchant refunds in full, {@code delayMillis} after the acceptance. */
+    public record Refunds(double ratio, int delayMillis) {
+        public Refunds {
+            requireRatio("ratio", ratio);
+            requireRange("delay_millis", delayMillis, 0, 60_000);
+        }
+    }
+
     public TrafficSpec {
+        inputCountWeights = List.copyOf(inputCountWeights);
+        requireWeights(inputCountWeights, inputsPerSpend);
         phases = List.copyOf(phases);
         requireRange("the length of phases", phases.size(), 1, 1_000);
         requireRange("warmup_seconds", warmupSeconds, 0, MAX_DURATION_SECONDS);
@@ -118,8 +137,36 @@ public record TrafficSpec(
         requireRatio("abort_ratio", abortRatio);
         requireRatio("status_query_ratio", statusQueryRatio);
         requireRange("flood_rate_per_second", floodRatePerSecond, 0, 1_000_000.0);
+        requireRange("load_processes", loadProcesses, 0, 256);
         requireRange("load_threads", loadThreads, 0, 256);
         requireRange("terminal_flush_interval_micros", terminalFlushIntervalMicros, 100, 100_000);
+    }
+
+    private static void requireWeights(List<Double> weights, Range inputsPerSpend) {
+        if (weights.isEmpty()) {
+            return;
+        }
+        int expectedSize = inputsPerSpend.max() - inputsPerSpend.min() + 1;
+        if (weights.size() != expectedSize || weights.stream().allMatch(weight -> weight == 0)) {
+            throw new IllegalArgumentException(
+                    "input_count_weights must have %d weights for inputs_per_spend, not all 0, got %s"
+                            .formatted(expectedSize, weights));
+        }
+        weights.forEach(weight -> requireRange("input_count_weights", weight, 0, 1e9));
+    }
+
+    /** Draws the number of inputs of a spend. */
+    public int drawInputCount(RandomGenerator random) {
+        if (inputCountWeights.isEmpty()) {
+            return random.nextInt(inputsPerSpend.min(), inputsPerSpend.max() + 1);
+        }
+        double remaining = random.nextDouble(
+                inputCountWeights.stream().mapToDouble(Double::doubleValue).sum());
+        int index = 0;
+        while (index < inputCountWeights.size() - 1 && remaining >= inputCountWeights.get(index)) {
+            remaining -= inputCountWeights.get(index++);
+        }
+        return inputsPerSpend.min() + index;
     }
 
     /** Returns the length of the measured interval. */

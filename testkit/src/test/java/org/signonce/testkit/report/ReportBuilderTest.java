@@ -50,6 +50,16 @@ class ReportBuilderTest {
     }
 
     @Test
+    void mergesTheRequestCountsPaymentSizesAndSettlementLagsOfWorkers() {
+        BenchReport report = new ReportBuilder(List.of(copyThroughJson(createResult(0, 2)), createResult(1, 2)))
+                .buildReport(List.of(), List.of());
+
+        assertThat(report.requestsPerTap()).isEqualTo(1.25);
+        assertThat(report.paymentBytes()).isEqualTo(new BenchReport.PaymentBytes(900, 1_100));
+        assertThat(report.settlementLagMillis()).isEqualTo(new BenchReport.SettlementLag(500, 1_000));
+    }
+
+    @Test
     void rejectsARunWithAMissingWorker() {
         assertThatThrownBy(() -> new ReportBuilder(List.of(createResult(0, 3), createResult(2, 3))))
                 .hasMessageContaining("each of 3 workers, got indexes [0, 2]");
@@ -74,10 +84,31 @@ class ReportBuilderTest {
                 0,
                 seconds,
                 List.of(new Phase(2, 10), new Phase(2, 20)),
-                Map.of("races", 5L),
+                Map.of(
+                        "races",
+                        5L,
+                        "taps",
+                        100L,
+                        "terminal_requests",
+                        125L,
+                        "payment_bytes.900",
+                        9L,
+                        "payment_bytes.1" + workerIndex + "00",
+                        1L),
                 new ResourceUsage(Map.of("load_generator", 600L), Map.of(), Map.of(), Map.of()),
                 36,
                 List.of(),
-                new CheckReport(List.of(), 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of()));
+                new CheckReport(
+                        List.of(),
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        Map.of(),
+                        Map.of(500L, 97L, 900L + workerIndex * 100L, 3L),
+                        Map.of()));
     }
 }

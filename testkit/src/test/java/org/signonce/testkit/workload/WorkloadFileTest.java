@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +51,36 @@ class WorkloadFileTest {
         assertThat(workload.seed()).isEqualTo(9);
     }
 
+    @Test
+    void selectsTheSharesOfHttpTerminalsAndOfThoseThatIgnoreAdvice() {
+        TerminalSpec terminals = WorkloadFile.read(Path.of("..", "workloads", "gates.json"), Overrides.NONE)
+                .traffic()
+                .terminals();
+
+        List<Integer> httpIds = IntStream.range(0, terminals.count())
+                .filter(terminals::usesHttp)
+                .boxed()
+                .toList();
+
+        assertThat(httpIds).hasSize(1_400);
+        assertThat(httpIds.stream().filter(terminals::ignoresAdvice)).hasSize(280);
+    }
+
+    @Test
+    void drawsInputCountsInProportionToTheirWeights() {
+        String text = """
+                {"traffic": {"inputs_per_spend": {"min": 2, "max": 4}, "input_count_weights": [3, 0, 1]}}""";
+        TrafficSpec traffic = WorkloadFile.parse("test", text, Overrides.NONE).traffic();
+        var random = new SplittableRandom(1);
+
+        List<Integer> counts = Stream.generate(() -> traffic.drawInputCount(random))
+                .limit(10_000)
+                .toList();
+
+        assertThat(counts).containsOnly(2, 4);
+        assertThat(Collections.frequency(counts, 2)).isBetween(7_300, 7_700);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {"trafic": {}}                                              | unknown key "trafic"
@@ -57,6 +90,8 @@ class WorkloadFileTest {
             {"traffic": {"phases": [{"rate_per_second": 5}]}}           | duration_seconds must be in
             {"traffic": {"amount": {"min": 10, "max": 5}}}              | max must be in [10,
             {"traffic": {"inputs_per_spend": {"max": 9}}}               | inputs_per_spend.max
+            {"traffic": {"input_count_weights": [1, 2]}}                | input_count_weights must have 1 weights
+            {"traffic": {"terminals": {"http_share": 0.1}}}             | need a positive count
             {"topology": {"threshold": 2}}                              | threshold must be in [3, 5]
             {"faults": {"timed": [{"fault": {"type": "explode"}}]}}     | explode
             {"faults": {"timed": [{"fault": {"type": "clock_step"}}]}}  | amount_millis is required

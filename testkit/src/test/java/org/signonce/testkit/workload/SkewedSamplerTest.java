@@ -1,4 +1,4 @@
-package org.signonce.testkit.load;
+package org.signonce.testkit.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;

@@ -1,0 +1,45 @@
+package org.signonce.testkit.load;
+
+import org.signonce.testkit.run.WorkerShare;
+import org.signonce.testkit.workload.TrafficSpec;
+
+/** How one worker divides its traffic among processes, each with the same number of load threads. */
+record LoadLayout(int processCount, int threadsPerProcess) {
+    static final int MAX_THREADS = 256;
+
+    private static final double MAX_RATE_PER_SHARED_THREAD = 12_000;
+    private static final double MAX_RATE_PER_SEPARATE_THREAD = 4_000;
+    private static final int MIN_WALLETS_PER_THREAD = 100;
+
+    /** The share of the file descriptor limit that terminals may use. The rest is for files and closing sockets. */
+    private static final double SOCKET_SHARE = 0.85;
+
+    /** Each terminal may connect to every gateway, and no process may exceed {@code fileDescriptorLimit}. */
+    static LoadLayout compute(
+            TrafficSpec traffic, WorkerShare worker, int gatewayCount, long fileDescriptorLimit, int coreCount) {
+        boolean areSeparate = traffic.terminals().areSeparate();
+        int terminalCount = worker.divideCount(traffic.terminals().count());
+        int maxThreadCount = Math.clamp(
+                worker.divideCount(traffic.wallets().count()) / MIN_WALLETS_PER_THREAD,
+                1,
+                areSeparate ? Math.clamp(terminalCount, 1, MAX_THREADS) : MAX_THREADS);
+        int minProcessCount = Math.max(
+                1, (int) Math.ceil((double) terminalCount * gatewayCount / (SOCKET_SHARE * fileDescriptorLimit)));
+        int processCount = Math.max(minProcessCount, traffic.loadProcesses());
+        if (processCount > maxThreadCount || (areSeparate && terminalCount == 0)) {
+            throw new IllegalArgumentException(
+                    "each of %d load processes needs a terminal and %d wallets; the file descriptor limit is %d"
+                            .formatted(processCount, MIN_WALLETS_PER_THREAD, fileDescriptorLimit));
+        }
+        double ratePerThread = areSeparate ? MAX_RATE_PER_SEPARATE_THREAD : MAX_RATE_PER_SHARED_THREAD;
+        int neededCount = Math.clamp(
+                (long) Math.ceil(traffic.findMaxRatePerSecond() / worker.count() / ratePerThread), 1, coreCount);
+        int threadCount = traffic.loadThreads() > 0 ? traffic.loadThreads() : neededCount;
+        return new LoadLayout(
+                processCount, Math.min(Math.ceilDiv(threadCount, processCount), maxThreadCount / processCount));
+    }
+
+    int countThreads() {
+        return processCount * threadsPerProcess;
+    }
+}

@@ -1,0 +1,56 @@
+package org.signonce.testkit.terminal;
+
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.signonce.client.Invoice;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.terminal.TapResult;
+import org.signonce.client.terminal.TerminalHost;
+import org.signonce.client.terminal.TerminalObserver;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.StatusRequest;
+
+/** One credential on a production {@link TerminalHost}, which other terminals may share. */
+record HostedTerminal(TerminalHost host, GatewayCredential credential) implements LoadTerminal {
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Returns an observer that passes a host's events to the two consumers. */
+    static TerminalObserver createObserver(
+            BiConsumer<GatewayCredential, Payment> onSent, BiConsumer<SignedSpend, Boolean> onReversalFinished) {
+        return new TerminalObserver() {
+            @Override
+            public void onSent(Tap tap, Payment payment) {
+                onSent.accept(tap.getCredential(), payment);
+            }
+
+            @Override
+            public void onReversalFinished(SignedSpend signedSpend, SettlementOutcome outcome) {
+                onReversalFinished.accept(signedSpend, outcome.isReversed());
+            }
+        };
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return host.hasCapacity();
+    }
+
+    @Override
+    public Runnable submitTap(
+            long amount, Function<Invoice, Payment> wallet, Duration timeout, BiConsumer<Payment, TapResult> callback) {
+        Tap tap = host.beginTap(credential, amount);
+        Payment payment = wallet.apply(tap.getInvoice());
+        host.submit(tap, payment, timeout, result -> callback.accept(payment, result));
+        return () -> host.abort(tap);
+    }
+
+    @Override
+    public void queryStatus(Spend spend, Runnable onAnswered) {
+        host.getPaymentStatus(new StatusRequest(credential, spend), QUERY_TIMEOUT, _ -> onAnswered.run());
+    }
+}

@@ -1,0 +1,271 @@
+package org.signonce.testkit.terminal;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.Invoice;
+import org.signonce.client.terminal.TapResult;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.runtime.Backoff;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.config.Json;
+
+/**
+ * A terminal that follows "What a terminal must do" in docs/integration-guide.md. It uses one gateway until that one does
+ * not answer. One that ignores advice retries after a fixed short delay, without backoff or {@code Retry-After}.
+ */
+final class HttpTerminal implements SeparateTerminal {
+    private static final Duration FIXED_RETRY_DELAY = Duration.ofMillis(10);
+    private static final Duration INITIAL_BACKOFF = Duration.ofMillis(50);
+    private static final Duration MAX_BACKOFF = Duration.ofSeconds(5);
+    private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(1);
+    private static final Duration REVERSAL_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MAX_TIMEOUT_MILLIS = 10_000;
+    private static final Map<String, RefusalCode> REFUSALS_BY_NAME =
+            Arrays.stream(RefusalCode.values()).collect(Collectors.toMap(RefusalCode::getExternalName, code -> code));
+
+    private final Environment environment;
+    private final TerminalListener listener;
+    private final GatewayCredential credential;
+    private final SharedLog log;
+    private final List<HttpLink> links;
+    private final boolean ignoresAdvice;
+    private final ArrayDeque<Submission> reversals = new ArrayDeque<>(2);
+    private final Backoff reversalBackoff;
+    private int preferredLinkIndex;
+
+    /** The first of {@code links} is preferred until it fails. */
+    HttpTerminal(
+            TerminalContext context,
+            GatewayCredential credential,
+            SharedLog log,
+            List<HttpLink> links,
+            boolean ignoresAdvice) {
+        this.environment = context.environment();
+        this.listener = context.listener();
+        this.credential = credential;
+        this.log = log;
+        this.links = links;
+        this.ignoresAdvice = ignoresAdvice;
+        this.reversalBackoff = createBackoff();
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return true;
+    }
+
+    @Override
+    public Runnable submitTap(
+            long amount, Function<Invoice, Payment> wallet, Duration timeout, BiConsumer<Payment, TapResult> callback) {
+        PaymentId paymentId = PaymentId.createRandom(credential.terminalId(), environment.getRandom());
+        var invoice = new Invoice(credential.merchant(), amount, paymentId);
+        var submission = new Submission(invoice, wallet.apply(invoice), timeout, callback);
+        log.append(submission.paymentBytes, submission::start);
+        return submission::abort;
+    }
+
+    /** The load generator sends only payments and reversals over HTTP. */
+    @Override
+    public void queryStatus(Spend spend, Runnable onAnswered) {}
+
+    /** A gateway closes a connection without a first request, so the terminal connects at its first tap. */
+    @Override
+    public void connect(Runnable onFinished) {
+        environment.execute(onFinished);
+    }
+
+    @Override
+    public void closeConnections() {
+        links.forEach(HttpLink::close);
+    }
+
+    @Override
+    public int countConnections() {
+        return (int) links.stream().filter(HttpLink::isConnected).count();
+    }
+
+    @Override
+    public int countPendingReversals() {
+        return reversals.size();
+    }
+
+    /** Uses the first idle link from the preferred one on. If all are busy, the request gets no response. */
+    private void post(String path, String json, Duration timeout, Consumer<HttpLink.Response> callback) {
+        for (int offset = 0; offset < links.size(); offset++) {
+            int linkIndex = (preferredLinkIndex + offset) % links.size();
+            if (!links.get(linkIndex).isBusy()) {
+                links.get(linkIndex).post(path, json, timeout, response -> {
+                    if (response.equals(HttpLink.Response.NONE) && linkIndex == preferredLinkIndex) {
+                        preferredLinkIndex = (linkIndex + 1) % links.size();
+                    }
+                    callback.accept(response);
+                });
+                return;
+            }
+        }
+        environment.execute(() -> callback.accept(HttpLink.Response.NONE));
+    }
+
+    /** Reversals go one at a time, oldest first. */
+    private void sendReversal() {
+        Submission submission = reversals.element();
+        post("/v1/reversals", submission.formatBody(""), REVERSAL_TIMEOUT, response -> {
+            if (!isReversalDone(response)) {
+                environment.schedule(getRetryDelay(reversalBackoff, response), this::sendReversal);
+                return;
+            }
+            reversalBackoff.reset();
+            reversals.remove();
+            log.append(submission.invoice.paymentId().encode(), () -> {});
+            listener.onReversalFinished(submission.payment.signedSpend(), response.status() == 200);
+            if (!reversals.isEmpty()) {
+                sendReversal();
+            }
+        });
+    }
+
+    private static boolean isReversalDone(HttpLink.Response response) {
+        return switch (response.status()) {
+            case 200, 402, 413 -> true;
+            case 400 -> parseError(response).path("param").asText().equals("payment");
+            case 404 -> parseError(response).path("code").asText().equals("payment_not_found");
+            default -> false;
+        };
+    }
+
+    private Duration getRetryDelay(Backoff backoff, HttpLink.Response response) {
+        return ignoresAdvice ? FIXED_RETRY_DELAY : backoff.nextDelay().plus(response.retryAfter());
+    }
+
+    private Backoff createBackoff() {
+        return new Backoff(INITIAL_BACKOFF, MAX_BACKOFF, environment.getRandom());
+    }
+
+    private static JsonNode parseError(HttpLink.Response response) {
+        return Json.parse("the gateway's response", response.body(), JsonNode.class)
+                .path("error");
+    }
+
+    /** One tap, from the logging of its payment until its outcome. */
+    private final class Submission {
+        final Invoice invoice;
+        final Payment payment;
+        final byte[] paymentBytes;
+        private final long deadlineMillis;
+        private final Duration silenceTimeout;
+        private final BiConsumer<Payment, TapResult> callback;
+        private final Backoff backoff = createBackoff();
+        private Cancellable deadlineTimer = Cancellable.NONE;
+        private Cancellable retryTimer = Cancellable.NONE;
+        private @Nullable RefusalCode lastRefusal;
+        private boolean isLogged;
+        private boolean isDecided;
+
+        Submission(Invoice invoice, Payment payment, Duration timeout, BiConsumer<Payment, TapResult> callback) {
+            this.invoice = invoice;
+            this.payment = payment;
+            this.paymentBytes = payment.encode();
+            this.deadlineMillis = environment.getMonotonicMillis() + timeout.toMillis();
+            this.silenceTimeout = timeout.dividedBy(2);
+            this.callback = callback;
+        }
+
+        void start() {
+            isLogged = true;
+            if (isDecided) {
+                fail(TapResult.Status.ABORTED, null);
+                return;
+            }
+            deadlineTimer = environment.schedule(
+                    Duration.ofMillis(Math.max(0, deadlineMillis - environment.getMonotonicMillis())),
+                    () -> fail(
+                            lastRefusal == null ? TapResult.Status.TIMED_OUT : TapResult.Status.REFUSED, lastRefusal));
+            listener.onSent(credential, payment);
+            sendPayment();
+        }
+
+        void abort() {
+            if (isLogged && !isDecided) {
+                fail(TapResult.Status.ABORTED, null);
+            }
+            isDecided = true;
+        }
+
+        String formatBody(String extraFields) {
+            return "{\"payment\":\"" + HexFormat.of().formatHex(paymentBytes) + "\",\"payment_id\":\""
+                    + invoice.paymentId() + "\"" + extraFields + "}";
+        }
+
+        private void sendPayment() {
+            long timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, deadlineMillis - environment.getMonotonicMillis());
+            if (timeoutMillis <= 0) {
+                return;
+            }
+            scheduleRetry(silenceTimeout);
+            post(
+                    "/v1/payments",
+                    formatBody(",\"amount\":" + invoice.amount() + ",\"timeout_millis\":" + timeoutMillis),
+                    RESPONSE_MARGIN.plusMillis(timeoutMillis),
+                    this::handleResponse);
+        }
+
+        private void handleResponse(HttpLink.Response response) {
+            if (isDecided || environment.getMonotonicMillis() > deadlineMillis) {
+                return;
+            }
+            if (response.status() == 200) {
+                markDecided();
+                listener.countEvent("accepted_over_http");
+                log.append(
+                        invoice.paymentId().encode(),
+                        () -> callback.accept(payment, new TapResult(TapResult.Status.ACCEPTED, null, false)));
+                return;
+            }
+            if (!response.equals(HttpLink.Response.NONE)) {
+                JsonNode error = parseError(response);
+                lastRefusal = REFUSALS_BY_NAME.get(error.path("code").asText());
+                if (!error.path("retryable").asBoolean()) {
+                    fail(TapResult.Status.REFUSED, Objects.requireNonNull(lastRefusal, response.body()));
+                    return;
+                }
+            }
+            scheduleRetry(getRetryDelay(backoff, response));
+        }
+
+        private void scheduleRetry(Duration delay) {
+            retryTimer.cancel();
+            retryTimer = environment.schedule(delay, this::sendPayment);
+        }
+
+        private void fail(TapResult.Status status, @Nullable RefusalCode refusal) {
+            markDecided();
+            reversals.add(this);
+            if (reversals.size() == 1) {
+                sendReversal();
+            }
+            callback.accept(payment, new TapResult(status, refusal, true));
+        }
+
+        private void markDecided() {
+            isDecided = true;
+            deadlineTimer.cancel();
+            retryTimer.cancel();
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package org.signonce.testkit.terminal;
+
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.workload.SkewedSampler;
+import org.signonce.testkit.workload.TerminalSpec;
+
+/** Terminals that share the load thread and one log file, and nothing else. */
+public final class SeparateTerminalPool implements TerminalPool {
+    /** Terminals that have been running all day do not start the run with a mass connection. */
+    private static final int MAX_CONNECTING_TERMINALS = 16;
+
+    private final TerminalContext context;
+    private final SharedHost sharedHost;
+    private final SkewedSampler terminalSampler;
+    private final List<SeparateTerminal> terminals = new ArrayList<>();
+    private final int[] merchantIndexes;
+    private int connectCount;
+    private int connectedCount;
+
+    /** Creates the {@code count} terminals from {@code firstId} on. {@code random} assigns their merchants. */
+    public SeparateTerminalPool(
+            TerminalContext context, RunContext run, int firstId, int count, RandomGenerator random) {
+        this.context = context;
+        this.sharedHost = new SharedHost(context);
+        TerminalSpec spec = context.traffic().terminals();
+        this.terminalSampler = new SkewedSampler(count, spec.skew());
+        this.merchantIndexes = new int[count];
+        var merchantSampler = new MerchantSampler(context.traffic().merchants());
+        var log = new SharedLog(context.environment());
+        SslContext tlsContext = NettyHttpLink.createTlsContext(context.directory());
+        List<NodeSpec> gateways = run.getCluster().getDeployment().listNodes(Role.GATEWAY);
+        for (int index = 0; index < count; index++) {
+            merchantIndexes[index] =
+                    index % 2 == 0 ? merchantSampler.drawMerchantIndex(random) : merchantIndexes[index - 1];
+            int terminalId = firstId + index;
+            GatewayCredential credential =
+                    run.getMerchants().issueTerminalCredential(merchantIndexes[index], terminalId);
+            if (spec.usesHttp(terminalId)) {
+                List<HttpLink> links = drawGatewayGroup(gateways, random).stream()
+                        .<HttpLink>map(gateway -> new NettyHttpLink(
+                                context,
+                                tlsContext,
+                                new InetSocketAddress(gateway.host(), gateway.servicePort()),
+                                credential.toApiKey()))
+                        .toList();
+                terminals.add(new HttpTerminal(context, credential, log, links, spec.ignoresAdvice(terminalId)));
+            } else {
+                terminals.add(new SdkTerminal(context, credential, log));
+            }
+        }
+    }
+
+    @Override
+    public int drawTerminalIndex(int burstIndex, RandomGenerator random) {
+        if (burstIndex < 0) {
+            return terminalSampler.drawRank(random);
+        }
+        int stationSize = Math.max(
+                1, (int) (terminals.size() * context.traffic().terminals().burstShare()));
+        return SkewedSampler.drawInBurst(burstIndex, stationSize, terminals.size(), random);
+    }
+
+    @Override
+    public int findOtherTerminalIndex(int index) {
+        return Math.min(index ^ 1, terminals.size() - 1);
+    }
+
+    @Override
+    public LoadTerminal getTerminal(int index) {
+        return terminals.get(index);
+    }
+
+    @Override
+    public int getMerchantIndex(int terminalIndex) {
+        return merchantIndexes[terminalIndex];
+    }
+
+    @Override
+    public SharedHost getSharedHost() {
+        return sharedHost;
+    }
+
+    @Override
+    public void connect(Runnable onFinished) {
+        while (connectCount < terminals.size() && connectCount - connectedCount < MAX_CONNECTING_TERMINALS) {
+            terminals.get(connectCount++).connect(() -> {
+                connectedCount++;
+                connect(onFinished);
+            });
+        }
+        if (connectedCount == terminals.size()) {
+            onFinished.run();
+        }
+    }
+
+    @Override
+    public void reconnect(double share) {
+        for (SeparateTerminal terminal : terminals) {
+            if (context.environment().getRandom().nextDouble() < share) {
+                // One task for each terminal lets the event loop serve the others in between.
+                context.environment().execute(() -> {
+                    terminal.closeConnections();
+                    terminal.connect(() -> {});
+                });
+            }
+        }
+    }
+
+    @Override
+    public int countConnections() {
+        return terminals.stream().mapToInt(SeparateTerminal::countConnections).sum();
+    }
+
+    @Override
+    public int countPendingReversals() {
+        return terminals.stream()
+                .mapToInt(SeparateTerminal::countPendingReversals)
+                .sum();
+    }
+
+    /** Returns the members of a random group in a random order. */
+    private static List<NodeSpec> drawGatewayGroup(List<NodeSpec> gateways, RandomGenerator random) {
+        int group = gateways.get(random.nextInt(gateways.size())).group();
+        List<NodeSpec> members = new ArrayList<>(gateways);
+        members.removeIf(gateway -> gateway.group() != group);
+        Collections.shuffle(members, random);
+        return members;
+    }
+}

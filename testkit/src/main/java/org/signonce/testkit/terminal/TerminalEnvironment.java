@@ -1,0 +1,163 @@
+package org.signonce.testkit.terminal;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.production.ClientNetwork;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Handler;
+import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.storage.Storage;
+import org.signonce.testkit.fault.process.ForwardingEnvironment;
+
+/** One terminal host's view of a load thread: its own connections and storage, and tasks that end when it stops. */
+final class TerminalEnvironment extends ForwardingEnvironment implements Network {
+    private final TerminalContext context;
+    private final ClientNetwork connections;
+    private final Storage storage;
+    private final boolean splitsPaymentBatches;
+    private boolean isStopped;
+
+    /** With {@code splitsPaymentBatches}, taps that overlap at this terminal still take one request each. */
+    TerminalEnvironment(TerminalContext context, Storage storage, boolean splitsPaymentBatches) {
+        super(context.environment());
+        this.context = context;
+        this.connections = context.environment().createClientNetwork();
+        this.storage = storage;
+        this.splitsPaymentBatches = splitsPaymentBatches;
+    }
+
+    /** Stops as a crash would: no later task or callback runs, and nothing more is sent. */
+    void stop() {
+        isStopped = true;
+        closeConnections();
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    void closeConnections() {
+        connections.closeConnections();
+    }
+
+    int countConnections() {
+        return connections.countConnections();
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+        return super.schedule(delay, () -> runUnlessStopped(task));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        super.execute(() -> runUnlessStopped(task));
+    }
+
+    @Override
+    public Storage getStorage() {
+        return storage;
+    }
+
+    @Override
+    public Network getNetwork() {
+        return this;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The method's ID determines Q and R.
+    public <Q, R> void call(
+            Endpoint endpoint, Method<Q, R> method, Q request, Duration timeout, Consumer<CallResult<R>> callback) {
+        int itemCount = isPaymentOrReversal(method) ? ((List<?>) request).size() : 0;
+        if (splitsPaymentBatches && itemCount > 1 && method.id() == GatewayMethods.SUBMIT_PAYMENTS.id()) {
+            submitSeparately(
+                    endpoint,
+                    (List<PaymentRequest>) request,
+                    timeout,
+                    result -> callback.accept((CallResult<R>) result));
+            return;
+        }
+        // A request that waits for a connection is known to have been sent only when it is answered.
+        boolean isConnected = connections.isConnected(endpoint);
+        context.listener().onRequestsSent(isConnected && !isStopped ? itemCount : 0);
+        call(endpoint, EncodedRequest.of(method, request), timeout, result -> {
+            if (!isConnected && result instanceof CallResult.Success) {
+                context.listener().onRequestsSent(itemCount);
+            }
+            callback.accept(result);
+        });
+    }
+
+    @Override
+    public <R> void call(
+            Endpoint endpoint, EncodedRequest<R> request, Duration timeout, Consumer<CallResult<R>> callback) {
+        if (!isStopped) {
+            connections
+                    .getNetwork()
+                    .call(endpoint, request, timeout, result -> runUnlessStopped(() -> callback.accept(result)));
+        }
+    }
+
+    @Override
+    public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
+        throw new UnsupportedOperationException("a terminal cannot serve method " + method.name());
+    }
+
+    @Override
+    public void trustOrganization(String organization, String caCertificatePem) {
+        connections.getNetwork().trustOrganization(organization, caCertificatePem);
+    }
+
+    /** Answers when every request has its result. The first failure fails them all, as it would in one request. */
+    private void submitSeparately(
+            Endpoint gateway,
+            List<PaymentRequest> requests,
+            Duration timeout,
+            Consumer<CallResult<List<PaymentOutcome>>> callback) {
+        SortedMap<Integer, CallResult<List<PaymentOutcome>>> results = new TreeMap<>();
+        for (int index = 0; index < requests.size(); index++) {
+            int requestIndex = index;
+            call(gateway, GatewayMethods.SUBMIT_PAYMENTS, List.of(requests.get(index)), timeout, result -> {
+                results.put(requestIndex, result);
+                if (results.size() == requests.size()) {
+                    callback.accept(joinResults(results.values()));
+                }
+            });
+        }
+    }
+
+    private static CallResult<List<PaymentOutcome>> joinResults(Collection<CallResult<List<PaymentOutcome>>> results) {
+        List<PaymentOutcome> outcomes = new ArrayList<>();
+        for (CallResult<List<PaymentOutcome>> result : results) {
+            if (result instanceof CallResult.Failure) {
+                return result;
+            }
+            outcomes.addAll(result.getOrThrow());
+        }
+        return new CallResult.Success<>(outcomes);
+    }
+
+    private static boolean isPaymentOrReversal(Method<?, ?> method) {
+        return method.id() == GatewayMethods.SUBMIT_PAYMENTS.id()
+                || method.id() == GatewayMethods.REVERSE_PAYMENTS.id()
+                || method.id() == GatewayMethods.REVERSE_PAYMENTS_V1.id();
+    }
+
+    private void runUnlessStopped(Runnable task) {
+        if (!isStopped) {
+            task.run();
+        }
+    }
+}

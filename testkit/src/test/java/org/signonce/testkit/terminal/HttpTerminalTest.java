@@ -1,0 +1,137 @@
+package org.signonce.testkit.terminal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.testkit.terminal.TerminalFixture.LONG_TIMEOUT;
+import static org.signonce.testkit.terminal.TerminalFixture.takeNext;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.client.terminal.TapResult;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.runtime.config.Json;
+
+class HttpTerminalTest {
+    private static final HttpLink.Response OK = new HttpLink.Response(200, "{}", Duration.ZERO);
+
+    private record Request(ScriptedLink link, String path, JsonNode body, Consumer<HttpLink.Response> callback) {}
+
+    private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+    private final List<HttpLink> links = List.of(new ScriptedLink(), new ScriptedLink(), new ScriptedLink());
+    private TerminalFixture fixture;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new TerminalFixture(directory);
+    }
+
+    @AfterEach
+    void closeFixture() {
+        fixture.close();
+    }
+
+    @Test
+    void repeatsAPaymentAtAnotherGatewayAfterNoResponse() throws InterruptedException {
+        submitTap(false, LONG_TIMEOUT);
+        Request first = respondToNext(HttpLink.Response.NONE);
+        Request second = respondToNext(OK);
+
+        assertThat(takeNext(fixture.results).isAccepted()).isTrue();
+        assertThat(second.link()).isNotSameAs(first.link());
+        assertThat(second.body().get("payment")).isEqualTo(first.body().get("payment"));
+    }
+
+    @Test
+    void reversesARefusedTapByItsPaymentIdUntilTheReversalIsFinal() throws InterruptedException {
+        submitTap(false, LONG_TIMEOUT);
+        Request payment = respondToNext(createError(402, "conflict", false, Duration.ZERO));
+        respondToNext(createError(503, "reversal_not_final", true, Duration.ZERO));
+        respondToNext(createError(401, "unauthenticated", false, Duration.ZERO));
+        Request reversal = respondToNext(OK);
+
+        assertThat(takeNext(fixture.results))
+                .isEqualTo(new TapResult(TapResult.Status.REFUSED, RefusalCode.CONFLICT, true));
+        assertThat(reversal.path()).isEqualTo("/v1/reversals");
+        assertThat(reversal.body().get("payment_id")).isEqualTo(payment.body().get("payment_id"));
+        assertThat(takeNext(fixture.finishedReversals))
+                .isEqualTo(takeNext(fixture.sentPayments).signedSpend());
+    }
+
+    @Test
+    void discardsAnAcceptanceThatArrivesAfterTheAbort() throws InterruptedException {
+        Runnable abort = submitTap(false, LONG_TIMEOUT);
+        Request payment = takeNext(requests);
+        fixture.thread.runOnLoop(() -> {
+            abort.run();
+            payment.callback().accept(OK);
+        });
+
+        assertThat(respondToNext(OK).path()).isEqualTo("/v1/reversals");
+        takeNext(fixture.finishedReversals);
+        fixture.thread.<Boolean>await(callback -> fixture.log.append(new byte[1], () -> callback.accept(true)));
+        assertThat(fixture.results).containsExactly(new TapResult(TapResult.Status.ABORTED, null, true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, /v1/reversals", "true, /v1/payments"})
+    void waitsForRetryAfterUnlessItIgnoresAdvice(boolean ignoresAdvice, String expectedPath)
+            throws InterruptedException {
+        submitTap(ignoresAdvice, Duration.ofSeconds(3));
+        respondToNext(createError(503, "overloaded", true, Duration.ofSeconds(60)));
+
+        assertThat(takeNext(requests).path()).isEqualTo(expectedPath);
+    }
+
+    private Runnable submitTap(boolean ignoresAdvice, Duration timeout) {
+        return fixture.thread.callOnLoop(() -> fixture.submitTap(
+                new HttpTerminal(fixture.context, fixture.credential, fixture.log, links, ignoresAdvice), timeout));
+    }
+
+    private Request respondToNext(HttpLink.Response response) throws InterruptedException {
+        Request request = takeNext(requests);
+        fixture.thread.runOnLoop(() -> {
+            request.link().isBusy = false;
+            request.callback().accept(response);
+        });
+        return request;
+    }
+
+    private static HttpLink.Response createError(int status, String code, boolean isRetryable, Duration retryAfter) {
+        return new HttpLink.Response(
+                status, Json.format(Map.of("error", Map.of("code", code, "retryable", isRetryable))), retryAfter);
+    }
+
+    private final class ScriptedLink implements HttpLink {
+        boolean isBusy;
+
+        @Override
+        public boolean isBusy() {
+            return isBusy;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
+        public void post(String path, String json, Duration timeout, Consumer<Response> callback) {
+            isBusy = true;
+            requests.add(new Request(this, path, Json.parse("request", json, JsonNode.class), callback));
+        }
+
+        @Override
+        public void close() {}
+    }
+}
