@@ -4,15 +4,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import org.signonce.cluster.Topology;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.local.LaunchOptions;
 import org.signonce.cluster.node.NodeRunner;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.testkit.fault.process.FaultyNodeMain;
 import org.signonce.testkit.fault.process.ForwardingEnvironment;
-import org.signonce.testkit.fault.process.LinkConditions;
 import org.signonce.testkit.workload.OperatorSpec;
+import org.signonce.testkit.workload.Workload;
 
 /** Runs a guarantor node that misbehaves. Its arguments are {@code CONFIG_FILE BEHAVIOR [DELAY_MILLIS]}. */
 public final class DishonestGuarantorMain {
@@ -38,11 +38,10 @@ public final class DishonestGuarantorMain {
         });
     }
 
-    public static LaunchOptions createLaunchOptions(OperatorSpec spec, Topology topology) {
-        var link = new LinkConditions(Duration.ofMillis(topology.linkDelayMillis()), topology.linkLossRatio());
+    public static LaunchOptions createLaunchOptions(OperatorSpec spec, Workload workload, NodeSpec node) {
         return new LaunchOptions(
                 DishonestGuarantorMain.class.getName(),
-                FaultyNodeMain.createLaunchOptions(link, Duration.ZERO).jvmOptions(),
+                FaultyNodeMain.createLaunchOptions(workload, node).jvmOptions(),
                 List.of(spec.behavior().name(), Long.toString(spec.delayMillis())));
     }
 }

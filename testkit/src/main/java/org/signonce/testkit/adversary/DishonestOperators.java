@@ -42,9 +42,7 @@ final class DishonestOperators implements Scenario {
         for (OperatorSpec spec : specs) {
             for (NodeSpec node : cluster.getDeployment().listNodes(Role.GUARANTOR, spec.operator())) {
                 cluster.setLaunchOptions(
-                        node,
-                        DishonestGuarantorMain.createLaunchOptions(
-                                spec, context.getWorkload().topology()));
+                        node, DishonestGuarantorMain.createLaunchOptions(spec, context.getWorkload(), node));
             }
         }
     }

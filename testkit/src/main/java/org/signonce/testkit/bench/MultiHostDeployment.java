@@ -50,7 +50,7 @@ public final class MultiHostDeployment {
     private static List<String> createJavaArguments(Workload workload, Deployment deployment, NodeSpec node) {
         LaunchOptions options = workload.operators().stream()
                 .filter(spec -> node.role() == Role.GUARANTOR && spec.operator() == node.group())
-                .map(spec -> DishonestGuarantorMain.createLaunchOptions(spec, workload.topology()))
+                .map(spec -> DishonestGuarantorMain.createLaunchOptions(spec, workload, node))
                 .findFirst()
                 .orElse(LaunchOptions.DEFAULT);
         List<String> arguments = new ArrayList<>(JvmOptions.REQUIRED);

@@ -60,9 +60,12 @@ public final class FaultSchedule implements AutoCloseable {
     public void configureCluster() {
         Topology topology = context.getWorkload().topology();
         var link = new LinkConditions(Duration.ofMillis(topology.linkDelayMillis()), topology.linkLossRatio());
-        if (faults.needsWrappedNodes() || !link.equals(LinkConditions.PERFECT)) {
+        if (faults.needsWrappedNodes()
+                || !link.equals(LinkConditions.PERFECT)
+                || context.getWorkload().sites().hasDelay()) {
             for (NodeSpec node : context.getCluster().getDeployment().nodes()) {
-                context.getCluster().setLaunchOptions(node, FaultyNodeMain.createLaunchOptions(link, Duration.ZERO));
+                context.getCluster()
+                        .setLaunchOptions(node, FaultyNodeMain.createLaunchOptions(context.getWorkload(), node));
             }
         }
     }

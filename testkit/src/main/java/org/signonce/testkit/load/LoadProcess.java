@@ -76,7 +76,7 @@ final class LoadProcess implements TrafficSource, AutoCloseable {
     void prepare(BenchOptions options, LoadLayout layout, int processIndex) {
         Workload workload = context.getWorkload();
         sendRequest(new Prepare(
-                Json.format(Map.of("seed", workload.seed(), "traffic", workload.traffic())),
+                Json.format(Map.of("seed", workload.seed(), "sites", workload.sites(), "traffic", workload.traffic())),
                 options.runDirectory(),
                 context.getCluster().getDeployment().directory(),
                 options.share(),

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -75,19 +76,21 @@ final class LoadThread {
                 context,
                 new TapDriver.ThreadState(assignment.wallets(), shoppers, recorder, history),
                 listener -> {
-                    var terminalContext = new TerminalContext(
-                            environment,
-                            context.getDirectory(),
-                            context.getWorkload().traffic(),
-                            listener);
+                    List<TerminalContext> sites = IntStream.range(
+                                    0, context.getWorkload().sites().count())
+                            .mapToObj(site -> TerminalContext.create(environment, context, listener, site))
+                            .toList();
                     return assignment.terminalCount() > 0
                             ? new SeparateTerminalPool(
-                                    terminalContext,
+                                    sites,
                                     context,
                                     assignment.firstTerminalId(),
                                     assignment.terminalCount(),
                                     random.split())
-                            : new SharedTerminalPool(terminalContext, context.getMerchants(), assignment.threadId());
+                            : new SharedTerminalPool(
+                                    sites.get((int) (assignment.threadId() % sites.size())),
+                                    context.getMerchants(),
+                                    assignment.threadId());
                 });
         this.terminals = driver.getTerminals();
     }

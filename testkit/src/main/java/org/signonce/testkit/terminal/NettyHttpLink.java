@@ -25,10 +25,12 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.NettyChannels;
 import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.tls.Pem;
 
 /** An {@link HttpLink} over TLS on the load thread's event loop. */
@@ -39,7 +41,8 @@ final class NettyHttpLink implements HttpLink {
     private record PendingRequest(String path, String json, Cancellable timer, Consumer<Response> callback) {}
 
     private final ProductionEnvironment environment;
-    private final TerminalListener listener;
+    private final TerminalContext terminalContext;
+    private final Endpoint gateway;
     private final SslContext tlsContext;
     private final InetSocketAddress address;
     private final String authorization;
@@ -47,11 +50,12 @@ final class NettyHttpLink implements HttpLink {
     private @Nullable PendingRequest request;
     private boolean isConnected;
 
-    NettyHttpLink(TerminalContext context, SslContext tlsContext, InetSocketAddress address, String apiKey) {
+    NettyHttpLink(TerminalContext context, SslContext tlsContext, NodeSpec gateway, String apiKey) {
         this.environment = context.environment();
-        this.listener = context.listener();
+        this.terminalContext = context;
+        this.gateway = gateway.toEndpoint();
         this.tlsContext = tlsContext;
-        this.address = address;
+        this.address = new InetSocketAddress(gateway.host(), gateway.servicePort());
         this.authorization = "Bearer " + apiKey;
     }
 
@@ -137,7 +141,7 @@ final class NettyHttpLink implements HttpLink {
                 .set(HttpHeaderNames.AUTHORIZATION, authorization)
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/json")
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        listener.onRequestsSent(1);
+        terminalContext.listener().onRequestsSent(1);
         Objects.requireNonNull(channel).writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
@@ -152,17 +156,20 @@ final class NettyHttpLink implements HttpLink {
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
         @Override
-        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-            if (!context.channel().equals(channel)) {
-                return;
-            }
-            finishRequest(new Response(
-                    response.status().code(),
-                    response.content().toString(StandardCharsets.UTF_8),
-                    Duration.ofSeconds(response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0))));
-            if (!HttpUtil.isKeepAlive(response)) {
-                close();
-            }
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
+            var response = new Response(
+                    message.status().code(),
+                    message.content().toString(StandardCharsets.UTF_8),
+                    Duration.ofSeconds(message.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0)));
+            boolean keepsAlive = HttpUtil.isKeepAlive(message);
+            terminalContext.delayReply(gateway, () -> {
+                if (context.channel().equals(channel)) {
+                    finishRequest(response);
+                    if (!keepsAlive) {
+                        close();
+                    }
+                }
+            });
         }
 
         @Override

@@ -1,9 +1,9 @@
 package org.signonce.testkit.terminal;
 
 import io.netty.handler.ssl.SslContext;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.signonce.cluster.NodeSpec;
@@ -26,10 +26,13 @@ public final class SeparateTerminalPool implements TerminalPool {
     private int connectCount;
     private int connectedCount;
 
-    /** Creates the {@code count} terminals from {@code firstId} on. {@code random} assigns their merchants. */
+    /**
+     * Creates the {@code count} terminals from {@code firstId} on. {@code random} assigns their merchants. The
+     * pairs take the elements of {@code siteContexts} round robin.
+     */
     public SeparateTerminalPool(
-            TerminalContext context, RunContext run, int firstId, int count, RandomGenerator random) {
-        this.context = context;
+            List<TerminalContext> siteContexts, RunContext run, int firstId, int count, RandomGenerator random) {
+        this.context = siteContexts.getFirst();
         this.sharedHost = new SharedHost(context);
         TerminalSpec spec = context.traffic().terminals();
         this.terminalSampler = new SkewedSampler(count, spec.skew());
@@ -41,20 +44,17 @@ public final class SeparateTerminalPool implements TerminalPool {
         for (int index = 0; index < count; index++) {
             merchantIndexes[index] =
                     index % 2 == 0 ? merchantSampler.drawMerchantIndex(random) : merchantIndexes[index - 1];
+            TerminalContext site = siteContexts.get((firstId + index / 2) % siteContexts.size());
             int terminalId = firstId + index;
             GatewayCredential credential =
                     run.getMerchants().issueTerminalCredential(merchantIndexes[index], terminalId);
             if (spec.usesHttp(terminalId)) {
-                List<HttpLink> links = drawGatewayGroup(gateways, random).stream()
-                        .<HttpLink>map(gateway -> new NettyHttpLink(
-                                context,
-                                tlsContext,
-                                new InetSocketAddress(gateway.host(), gateway.servicePort()),
-                                credential.toApiKey()))
+                List<HttpLink> links = drawGatewayGroup(gateways, site, random).stream()
+                        .<HttpLink>map(gateway -> new NettyHttpLink(site, tlsContext, gateway, credential.toApiKey()))
                         .toList();
-                terminals.add(new HttpTerminal(context, credential, log, links, spec.ignoresAdvice(terminalId)));
+                terminals.add(new HttpTerminal(site, credential, log, links, spec.ignoresAdvice(terminalId)));
             } else {
-                terminals.add(new SdkTerminal(context, credential, log));
+                terminals.add(new SdkTerminal(site, credential, log));
             }
         }
     }
@@ -127,12 +127,14 @@ public final class SeparateTerminalPool implements TerminalPool {
                 .sum();
     }
 
-    /** Returns the members of a random group in a random order. */
-    private static List<NodeSpec> drawGatewayGroup(List<NodeSpec> gateways, RandomGenerator random) {
+    /** Returns the members of a random group in a random order, but those in {@code site} first. */
+    private static List<NodeSpec> drawGatewayGroup(
+            List<NodeSpec> gateways, TerminalContext site, RandomGenerator random) {
         int group = gateways.get(random.nextInt(gateways.size())).group();
         List<NodeSpec> members = new ArrayList<>(gateways);
         members.removeIf(gateway -> gateway.group() != group);
         Collections.shuffle(members, random);
+        members.sort(Comparator.comparing(gateway -> site.roundTrips().containsKey(gateway.toEndpoint())));
         return members;
     }
 }

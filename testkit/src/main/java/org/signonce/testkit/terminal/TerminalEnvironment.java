@@ -106,7 +106,12 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
         if (!isStopped) {
             connections
                     .getNetwork()
-                    .call(endpoint, request, timeout, result -> runUnlessStopped(() -> callback.accept(result)));
+                    .call(
+                            endpoint,
+                            request,
+                            timeout,
+                            result -> context.delayReply(
+                                    endpoint, () -> runUnlessStopped(() -> callback.accept(result))));
         }
     }
 

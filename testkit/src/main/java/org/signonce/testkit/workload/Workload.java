@@ -7,6 +7,7 @@ import org.signonce.cluster.Topology;
 public record Workload(
         long seed,
         Topology topology,
+        SiteSpec sites,
         TrafficSpec traffic,
         CheatingSpec cheating,
         List<OperatorSpec> operators,

@@ -29,6 +29,7 @@ public final class WorkloadFile {
             @Nullable String description,
             @Nullable Long seed,
             @Nullable Topology topology,
+            @Nullable SiteSpec sites,
             @Nullable JsonNode traffic,
             @Nullable JsonNode cheating,
             @Nullable List<OperatorSpec> operators,
@@ -50,6 +51,7 @@ public final class WorkloadFile {
                             overrides.seed(), Objects.requireNonNullElse(sections.seed(), DEFAULT_SEED)),
                     Objects.requireNonNullElseGet(
                             sections.topology(), () -> Topology.builder().build()),
+                    Objects.requireNonNullElse(sections.sites(), SiteSpec.SINGLE),
                     replacePhases(traffic, scalePhases(traffic, overrides)),
                     CheatingSpec.parse(sourceName + ": cheating", toSection(sections.cheating())),
                     Objects.requireNonNullElse(sections.operators(), List.of()),

@@ -5,6 +5,7 @@ import static org.signonce.testkit.terminal.TerminalFixture.LONG_TIMEOUT;
 import static org.signonce.testkit.terminal.TerminalFixture.takeNext;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +81,15 @@ class SdkTerminalTest {
         assertThat(fixture.thread.callOnLoop(terminal::hasCapacity)).isTrue();
         assertThat(fixture.finishedReversals).isEmpty();
         assertThat(fixture.sentPayments).isEmpty();
+    }
+
+    @Test
+    void waitsForTheRoundTripToAGatewayInAnotherSite() throws InterruptedException {
+        fixture.roundTrips.put(fixture.endpoint, Duration.ofSeconds(2));
+
+        fixture.thread.runOnLoop(() -> fixture.submitTap(terminal, Duration.ofSeconds(1)));
+
+        assertThat(takeNext(fixture.results).status()).isEqualTo(TapResult.Status.TIMED_OUT);
     }
 
     private SdkTerminal createTerminal() {

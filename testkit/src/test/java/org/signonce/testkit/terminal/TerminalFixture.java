@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,6 +49,8 @@ final class TerminalFixture implements TerminalListener, AutoCloseable {
     final BlockingQueue<TapResult> results = new LinkedBlockingQueue<>();
     final Set<Long> connectionIds = ConcurrentHashMap.newKeySet();
     final AtomicInteger requestCount = new AtomicInteger();
+    final Map<Endpoint, Duration> roundTrips = new ConcurrentHashMap<>();
+    final Endpoint endpoint;
     volatile boolean answersPayments = true;
 
     private final TestNetwork network = new TestNetwork(1);
@@ -61,7 +64,7 @@ final class TerminalFixture implements TerminalListener, AutoCloseable {
                 .setIdentity(authority.issue("gateway"))
                 .build();
         gateway.runOnLoop(this::registerMethods);
-        var endpoint = new Endpoint("acquirer", "127.0.0.1", gateway.listen("127.0.0.1", 0));
+        endpoint = new Endpoint("acquirer", "127.0.0.1", gateway.listen("127.0.0.1", 0));
         thread = ProductionEnvironment.builder("thread", network.networkId)
                 .trustOrganization("acquirer", authority.getCertificatePem())
                 .createDataDirectory(dataDirectory)
@@ -80,7 +83,8 @@ final class TerminalFixture implements TerminalListener, AutoCloseable {
                 directory,
                 WorkloadFile.parse("test", workload, WorkloadFile.Overrides.NONE)
                         .traffic(),
-                this);
+                this,
+                roundTrips);
         log = thread.callOnLoop(() -> new SharedLog(thread));
         credential = new GatewayCredential(network.createKey().getPublicKey(), 7, Hash.ZERO);
     }

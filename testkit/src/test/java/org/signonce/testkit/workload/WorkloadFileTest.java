@@ -81,6 +81,19 @@ class WorkloadFileTest {
         assertThat(Collections.frequency(counts, 2)).isBetween(7_300, 7_700);
     }
 
+    @Test
+    void placesAnOperatorInOneSiteAndSpreadsTheOtherGroups() {
+        SiteSpec sites = WorkloadFile.parse("test", "{\"sites\": {\"count\": 3, \"delay_millis\": 9}}", Overrides.NONE)
+                .sites();
+
+        assertThat(Stream.of("operator-4-0", "operator-4-3", "gateway-0-2", "ledger-2-1", "watchtower-1")
+                        .map(sites::findNodeSite))
+                .containsExactly(1, 1, 2, 0, 1);
+        assertThat(Stream.of("gateway-0-0", "gateway-0-1", "admin")
+                        .map(name -> sites.findDelay(0, name).toMillis()))
+                .containsExactly(0L, 9L, 0L);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {"trafic": {}}                                              | unknown key "trafic"

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.DiskStorage;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.storage.Storage;
 
@@ -18,14 +20,13 @@ public final class FaultyEnvironment extends ForwardingEnvironment {
     private final Storage storage;
     private long wallOffsetMillis;
 
-    /** Registers the control methods, so it must be called on the event loop. */
-    public FaultyEnvironment(Environment delegate, LinkConditions link, Duration wallClockOffset) {
+    /** Registers the control methods, so it must be called on the event loop. {@code siteDelay} adds to the link. */
+    public FaultyEnvironment(Environment delegate, LinkConditions link, Function<Caller, Duration> siteDelay) {
         super(delegate);
-        this.network = new FaultyNetwork(delegate);
+        this.network = new FaultyNetwork(delegate, siteDelay);
         this.disk = new FaultyDisk(delegate.getStorage().getDisk());
         this.storage = new DiskStorage(
                 delegate, disk, delegate.getStorage()::createIoQueue, DiskStorage.DEFAULT_SEGMENT_BYTES);
-        this.wallOffsetMillis = wallClockOffset.toMillis();
         network.setLink(link);
         registerControl(FaultMethods.SET_ISOLATED, network::setIsolated);
         registerControl(FaultMethods.SET_LINK, network::setLink);

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
@@ -25,18 +27,20 @@ import org.signonce.runtime.rpc.Responder;
  * the caller is wrapped too. Isolation silences both the node's server and its own calls.
  */
 final class FaultyNetwork implements Network {
-    private record Direction(long connectionId, boolean isIncoming) {}
+    private record Direction(long connectionId, boolean isIncoming, Duration siteDelay) {}
 
     private record Delivery(long dueNanos, Runnable task) {}
 
     private final Environment environment;
     private final Network delegate;
+    private final Function<Caller, Duration> siteDelay;
     private final Map<Direction, Queue<Delivery>> deliveries = new HashMap<>();
     private final List<Responder<?>> silencedResponders = new ArrayList<>();
     private LinkConditions link = LinkConditions.PERFECT;
     private boolean isIsolated;
 
-    FaultyNetwork(Environment environment) {
+    FaultyNetwork(Environment environment, Function<Caller, Duration> siteDelay) {
+        this.siteDelay = siteDelay;
         this.environment = environment;
         this.delegate = environment.getNetwork();
     }
@@ -60,13 +64,15 @@ final class FaultyNetwork implements Network {
         delegate.register(
                 new Method<>(method.id(), method.name(), method.access(), method.requestCodec(), encodedCodec),
                 (caller, request, responder) -> transmit(
-                        new Direction(caller.connectionId(), true),
+                        new Direction(caller.connectionId(), true, siteDelay.apply(caller)),
                         responder,
                         () -> handler.handle(
                                 caller,
                                 request,
                                 new DelayedResponder<>(
-                                        method, new Direction(caller.connectionId(), false), responder))));
+                                        method,
+                                        new Direction(caller.connectionId(), false, siteDelay.apply(caller)),
+                                        responder))));
     }
 
     @Override
@@ -100,7 +106,8 @@ final class FaultyNetwork implements Network {
             silencedResponders.add(responder);
             return;
         }
-        long delayNanos = link.drawDelayNanos(environment.getRandom());
+        long delayNanos = link.drawDelayNanos(environment.getRandom())
+                + direction.siteDelay().toNanos();
         if (delayNanos == 0 && !deliveries.containsKey(direction)) {
             task.run();
             return;

@@ -3,15 +3,20 @@ package org.signonce.testkit.fault.process;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.local.LaunchOptions;
 import org.signonce.cluster.node.NodeRunner;
 import org.signonce.runtime.Environment;
+import org.signonce.testkit.workload.SiteSpec;
+import org.signonce.testkit.workload.Workload;
 
 /** Runs a node of any role in a {@link FaultyEnvironment}. The only argument is the node's configuration file. */
 public final class FaultyNodeMain {
     private static final String LINK_DELAY_PROPERTY = "signonce.fault.linkDelay";
     private static final String LOSS_RATIO_PROPERTY = "signonce.fault.lossRatio";
-    private static final String CLOCK_OFFSET_PROPERTY = "signonce.fault.wallClockOffset";
+    private static final String SITE_COUNT_PROPERTY = "signonce.fault.siteCount";
+    private static final String SITE_DELAY_PROPERTY = "signonce.fault.siteDelayMillis";
+    private static final String SITE_PROPERTY = "signonce.fault.site";
 
     private FaultyNodeMain() {}
 
@@ -21,14 +26,17 @@ public final class FaultyNodeMain {
                 (context, environment) -> context.createNode(environment, wrapEnvironment(environment)));
     }
 
-    /** Returns options under which every start of the node begins with this link and clock offset, and no other fault. */
-    public static LaunchOptions createLaunchOptions(LinkConditions link, Duration wallClockOffset) {
+    /** Returns options under which every start of {@code node} begins with the workload's links, and no other fault. */
+    public static LaunchOptions createLaunchOptions(Workload workload, NodeSpec node) {
         return new LaunchOptions(
                 FaultyNodeMain.class.getName(),
                 List.of(
-                        "-D" + LINK_DELAY_PROPERTY + "=" + link.delay(),
-                        "-D" + LOSS_RATIO_PROPERTY + "=" + link.lossRatio(),
-                        "-D" + CLOCK_OFFSET_PROPERTY + "=" + wallClockOffset),
+                        "-D" + LINK_DELAY_PROPERTY + "="
+                                + Duration.ofMillis(workload.topology().linkDelayMillis()),
+                        "-D" + LOSS_RATIO_PROPERTY + "=" + workload.topology().linkLossRatio(),
+                        "-D" + SITE_COUNT_PROPERTY + "=" + workload.sites().count(),
+                        "-D" + SITE_DELAY_PROPERTY + "=" + workload.sites().delayMillis(),
+                        "-D" + SITE_PROPERTY + "=" + workload.sites().findNodeSite(node.name())),
                 List.of());
     }
 
@@ -37,7 +45,15 @@ public final class FaultyNodeMain {
         LinkConditions link = new LinkConditions(
                 Duration.parse(System.getProperty(LINK_DELAY_PROPERTY, "PT0S")),
                 Double.parseDouble(System.getProperty(LOSS_RATIO_PROPERTY, "0")));
+        var sites =
+                new SiteSpec(Integer.getInteger(SITE_COUNT_PROPERTY, 1), Integer.getInteger(SITE_DELAY_PROPERTY, 0));
+        int site = Integer.getInteger(SITE_PROPERTY, 0);
+        // An anonymous terminal applies its own delay.
         return new FaultyEnvironment(
-                environment, link, Duration.parse(System.getProperty(CLOCK_OFFSET_PROPERTY, "PT0S")));
+                environment,
+                link,
+                caller -> caller.name() == null || !sites.hasDelay()
+                        ? Duration.ZERO
+                        : sites.findDelay(site, caller.name()));
     }
 }

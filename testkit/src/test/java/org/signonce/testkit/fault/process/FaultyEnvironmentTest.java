@@ -42,13 +42,14 @@ class FaultyEnvironmentTest {
     private ProductionEnvironment client;
     private Environment wrapped;
     private Endpoint endpoint;
+    private volatile Duration siteDelay = Duration.ZERO;
 
     @BeforeEach
     void startServer() {
         client = createBuilder().build();
         server = createBuilder().openDataDirectory(directory).build();
         server.runOnLoop(() -> {
-            wrapped = new FaultyEnvironment(server, LinkConditions.PERFECT, Duration.ZERO);
+            wrapped = new FaultyEnvironment(server, LinkConditions.PERFECT, _ -> siteDelay);
             wrapped.getNetwork().register(PING, (_, request, responder) -> responder.respond(request));
         });
         endpoint = new Endpoint("test", "127.0.0.1", server.listen("127.0.0.1", 0));
@@ -71,6 +72,14 @@ class FaultyEnvironmentTest {
 
         call(FaultMethods.SET_ISOLATED, false, TIMEOUT).getOrThrow();
         assertThat(call(PING, Empty.INSTANCE, TIMEOUT).getOrThrow()).isEqualTo(Empty.INSTANCE);
+    }
+
+    @Test
+    void shouldAddTheDelayOfTheCallersSiteToEachDirection() {
+        siteDelay = Duration.ofMillis(300);
+        long startNanos = System.nanoTime();
+        call(PING, Empty.INSTANCE, TIMEOUT).getOrThrow();
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(600));
     }
 
     @Test
