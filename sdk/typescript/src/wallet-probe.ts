@@ -44,10 +44,24 @@ export function canCertify(probes: readonly Probe[], spendId: Hex): boolean {
 export function assumeSingleSpend(probe: Probe, spendId: Hex, canSettle: boolean): Probe {
   const hasWinner = 2 * probe.committee.threshold - probe.committee.operators.length === 1;
   const answers = probe.answers.map(({ records, known }) => ({
-    records: records.map((record) =>
-      record.spendId === spendId && !canSettle ? { ...record, spendId: undefined } : record,
-    ),
+    records,
     known: hasWinner ? { ...known, start: 0n } : known,
+  }));
+  return excludeRecords({ ...probe, answers }, (record) => record.spendId === spendId && !canSettle);
+}
+
+/** A spend that overlaps settled coins can never get k votes, whichever device signed it. */
+export function excludeOverlaps(probe: Probe, settledRanges: readonly Interval[]): Probe {
+  return excludeRecords(probe, (record) =>
+    settledRanges.some(({ start, end }) => record.start < end && start < record.end),
+  );
+}
+
+/** Treats the matching records as refusals of every spend. */
+function excludeRecords(probe: Probe, isExcluded: (record: RecordedRange) => boolean): Probe {
+  const answers = probe.answers.map(({ records, known }) => ({
+    records: records.map((record) => (isExcluded(record) ? { ...record, spendId: undefined } : record)),
+    known,
   }));
   return { ...probe, answers };
 }

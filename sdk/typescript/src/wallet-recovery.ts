@@ -5,7 +5,7 @@ import type { Network } from "./network.js";
 import { computeSpendId, type Input, inputCodec, type Payment, type Spend, sumAmounts } from "./objects.js";
 import { CoinSet } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
-import { assumeSingleSpend, canCertify, type Probe, planRecovery } from "./wallet-probe.js";
+import { assumeSingleSpend, canCertify, excludeOverlaps, type Probe, planRecovery } from "./wallet-probe.js";
 import { isOverdue } from "./wallet-refresh.js";
 import { getSpend, listHeldInputs, type PaymentRecord, type WaitingRange, type WalletState } from "./wallet-state.js";
 
@@ -116,7 +116,10 @@ export class RangeRecovery {
   #recoverRange(probe: Probe, actions: RecoveryActions): void {
     const { networkId } = this.network;
     const deriveSpend = (range: Input) => deriveRecoverySpend(networkId, this.owner, probe.committee.id, range);
-    const { recoveries, waitingRanges } = planRecovery(probe, (range) => computeSpendId(networkId, deriveSpend(range)));
+    const refined = excludeOverlaps(probe, this.state.getProgress(probe.range.lockId).settledRanges);
+    const { recoveries, waitingRanges } = planRecovery(refined, (range) =>
+      computeSpendId(networkId, deriveSpend(range)),
+    );
     actions.recoveries.push(...recoveries.map(deriveSpend));
     actions.waitingRanges.push(...waitingRanges);
   }

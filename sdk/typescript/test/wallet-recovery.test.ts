@@ -160,6 +160,19 @@ test("a second device recovers the coins outside the overlap", async (context) =
   assert.deepEqual([spendable, account], [9_150n, 700n]);
 });
 
+test("coins that only spends of settled coins hold await the reclaim", async (context) => {
+  const { wallet, transport, openAfterCrash, synchronizeRepeatedly } = await createFixture(context);
+  const second = await openAfterCrash();
+  await second.pay(createInvoice(50n));
+  const first = await wallet.pay(createInvoice(100n));
+  transport.recordAt(await second.pay(createInvoice(100n)), 5, 6);
+  transport.recordAt(await wallet.pay(createInvoice(100n)), 0, 1);
+  assert.ok(transport.submit(first) && transport.submit(await second.pay(createInvoice(150n))));
+
+  const balance = await synchronizeRepeatedly(wallet, 9_750n);
+  assert.deepEqual([balance.unsettled, balance.awaitingReclaim, listReasons(balance)], [0n, 50n, ["conflict"]]);
+});
+
 test("after a conflict the wallet continues at the third-highest offset of seven", async (context) => {
   const { wallet, transport, openAfterCrash, voidTap } = await createFixture(context);
   const second = await openAfterCrash();

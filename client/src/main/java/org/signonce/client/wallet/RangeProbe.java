@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.crypto.Hash;
 
@@ -39,10 +41,10 @@ record RangeProbe(Committee committee, Input range, List<Answer> answers) {
                     .toList();
         }
 
-        Answer excludeSpend(Hash spendId) {
+        Answer excludeRecords(Predicate<RecordedRange> isExcluded) {
             return new Answer(
                     records.stream()
-                            .map(record -> spendId.equals(record.spendId())
+                            .map(record -> isExcluded.test(record)
                                     ? new RecordedRange(record.start(), record.end(), null)
                                     : record)
                             .toList(),
@@ -92,10 +94,21 @@ record RangeProbe(Committee committee, Input range, List<Answer> answers) {
 
     /** Treats the records of a spend that can never get k votes as refusals of every spend. */
     RangeProbe excludeSpend(Hash spendId) {
+        return excludeRecords(record -> spendId.equals(record.spendId()));
+    }
+
+    /** A spend that overlaps settled coins can never get k votes, whichever device signed it. */
+    RangeProbe excludeOverlaps(IntervalSet settledRanges) {
+        return excludeRecords(record -> settledRanges.overlaps(record.start(), record.end()));
+    }
+
+    private RangeProbe excludeRecords(Predicate<RecordedRange> isExcluded) {
         return new RangeProbe(
                 committee,
                 range,
-                answers.stream().map(answer -> answer.excludeSpend(spendId)).toList());
+                answers.stream()
+                        .map(answer -> answer.excludeRecords(isExcluded))
+                        .toList());
     }
 
     /** @param recoveryIds returns the ID of the recovery spend of a range */

@@ -147,11 +147,12 @@ final class RangeRecovery {
     }
 
     private List<WaitingRange> recoverRange(RangeProbe probe) {
-        if (!schedule.isSpendable(state.getLock(probe.range()).lock, store.clock.ledgerTimeMillis())) {
+        HeldLock held = state.getLock(probe.range());
+        if (!schedule.isSpendable(held.lock, store.clock.ledgerTimeMillis())) {
             return List.of();
         }
-        RangeProbe.Plan plan =
-                probe.planRecovery(range -> signer.deriveRecovery(range).id());
+        RangeProbe.Plan plan = probe.excludeOverlaps(held.settledRanges)
+                .planRecovery(range -> signer.deriveRecovery(range).id());
         plan.recoveries().forEach(signer::createRecovery);
         return plan.waitingRanges();
     }

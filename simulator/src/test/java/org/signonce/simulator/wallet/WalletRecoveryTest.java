@@ -223,6 +223,24 @@ class WalletRecoveryTest {
                 .containsExactly(WaitingRange.Reason.CONFLICT);
     }
 
+    /** The coins [100, 150) are held by the spends [50, 150) and [100, 200), which both overlap settled coins. */
+    @Test
+    void coinsThatOnlySpendsOfSettledCoinsHoldAwaitTheReclaim() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
+        shop.await(second.wallet.refresh());
+        second.signUnusedPayment(50);
+        shop.recordAt(second.signUnusedPayment(100), 5, 6);
+        first.payAccepted(100);
+        shop.recordAt(first.signUnusedPayment(100), 0, 1);
+        second.payAccepted(150);
+
+        assertThat(first.synchronizeRepeatedly(15, 750))
+                .extracting("unsettled", "awaitingReclaim")
+                .containsExactly(0L, 50L);
+    }
+
     @Test
     void refusedTransferReturnsItsCoinsOutsideTheOverlap() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
