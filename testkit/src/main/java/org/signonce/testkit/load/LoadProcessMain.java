@@ -22,6 +22,10 @@ public final class LoadProcessMain {
     private LoadProcessMain() {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
+        // A drain does not read the input, so it would not notice that the parent was killed.
+        ProcessHandle.current().parent().ifPresent(parent -> {
+            var _ = parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1));
+        });
         var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         var prepare = (LoadProcess.Prepare) parseRequest(Objects.requireNonNull(input.readLine()));
         Workload workload = WorkloadFile.parse("workload", prepare.workload(), WorkloadFile.Overrides.NONE);
