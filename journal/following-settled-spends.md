@@ -37,7 +37,7 @@ without it.
 
 The first version skipped a spend if the primary's table held it. The random scenario broke that at seed 9. A primary's table can
 hold a record of an earlier configuration that reached no backup. The follower skipped it, the cursor moved on, and the next
-failover lost it. The follower now skips only what this primary has written, which it knows from a cache of 65,536 IDs. Failed writes are
+failover lost it. The follower now skips only what this primary has written, which it knows from a cache of 262,144 IDs. Failed writes are
 sent again, and the cursor waits for all earlier writes. 5,000 seeds then passed, with 151,351 forbidden spends refused.
 
 ## Departure: a vote can wait
@@ -60,7 +60,7 @@ accepted only about 60% in time, so the CPU figures are rough. The run with foll
 
 In the profile, following was 4.7% of the guarantors' Java samples, and two fifths of replication's 18% is another 7%. The feed
 was 5% of the ledger's. Native code, such as TLS and fsync, is not in these samples. The floor is six more table updates, 2.4 to
-8 µs. It has not been measured at the peak rate on an idle machine.
+8 µs. [At the peak rate](cost-of-the-safety-rules.md) the guarantors cost about 12 µs more.
 
 A committee with 2k-n of 3 or more pays only for the empty polls.
 
