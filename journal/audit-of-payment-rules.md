@@ -19,15 +19,15 @@ clients follow the user documentation, and it judges only what they send and rec
 | A reclaim displaces no accepted payment, and returns the rest | P3, P4 | The `expiry` suite |
 | A failed tap costs nothing, whatever the merchant does with its key | P4, ledger page | `failed_is_returned`, `shopper_holdings`; A9, A15 |
 | The money is usable again; only coins signed twice wait, and every coin is shown | P4, SDK pages | `shopper_can_use_funds`, `only_overlap_waits`, `every_coin_shown`; A13, A14 |
-| A replay is refused, and its reversal undoes nothing | R21 | `replay_refused`, `accepted_is_paid`; A1 |
-| Nothing is accepted after a final reversal | R21 | `reversal_final`; A7 |
+| A replay is refused, and its reversal undoes nothing | Guarantees page | `replay_refused`, `accepted_is_paid`; A1 |
+| Nothing is accepted after a final reversal | Guarantees page | `reversal_final`; A7 |
 | A repeated payment or refund takes effect once | Integration guide | `repetition_accepted`, `merchant_balance`; A19 |
-| `refunded` means that the shopper has the money. A late reversal is a reported debt | R20 | `refund_funded`, `debt_reported`, `debt_paid`, `shopper_holdings`; A8 |
+| `refunded` means that the shopper has the money. A late reversal is a reported debt | Guarantees page | `refund_funded`, `debt_reported`, `debt_paid`, `shopper_holdings`; A8 |
 | Consecutive reports add up to the balance and agree with the list | Integration guide | `report_reconciles` |
-| No lock goes to a weak or silent committee. A bond returns to its payers | R16 | A16, A17 |
-| Settled coins are refused after 5 s at 3-of-5 | R17 | A2 |
-| Locks pay what they can, victims rank first, and claims are listed | R22 | A3, A4, A10 |
-| A restart forgets no conviction | R23 | A6 |
+| No lock goes to a weak or silent committee. A bond returns to its payers | Guarantees page | A16, A17 |
+| Settled coins are refused after 5 s at 3-of-5 | Guarantees page | A2 |
+| Locks pay what they can, victims rank first, and claims are listed | Guarantees page | A3, A4, A10 |
+| A restart forgets no conviction | Guarantees page | A6 |
 | A store is whole and has one opener | SDK pages | A11, A12 |
 
 ## Payments under faults
@@ -112,7 +112,7 @@ does. And `fund` can fail with `no_committee` against a healthy but cold committ
 
 ## Not covered
 
-- A5 and A20, the 5 s bound on evidence, and the two-batch deadline for a failed tap's money. Only the final amounts are checked.
+- A ledger mirror that is down, confirmation depths above 1, the 5 s bound on evidence, and the two-batch deadline for a failed tap's money. Only the final amounts are checked.
 - Dishonest operators under load or at 5-of-7. P1 is checked only through what gateways accept.
 - Network partitions, power loss, old disks, clock steps, and shard splits or merges.
 - Crashes of SDK terminals and wallets, and a confirmation depth above 1.
