@@ -52,6 +52,7 @@ their debts. Every run also corrupts copies of its own record in 13 ways (11 bef
 | `476d74e` | 90 s | 20 | 752 | 639 | 132 | 2,070 | 125 | 0 | 0 |
 | `0f40923` | 120 s | 66 | 4,929 | 1,756 | 603 | 5,184 | 403 | 13,490 | 0, after the change below |
 | `74642cd` | 120 s | 38 | 2,796 | 1,482 | 402 | 4,266 | 341 | 5,951 | 0 |
+| `1acf4f0` | 120 s | 67 | 5,058 | 1,765 | 606 | 5,304 | 406 | 14,260 | 1 range, finding 4 |
 
 Other jobs used the machine, at load averages of up to 145, and the third run had 14 cores. Faults wait for readiness, so a busy
 machine gets fewer. The first run produced no debt, so later ones hold some reversals back until the
@@ -106,8 +107,13 @@ These further instances also pass now:
    overlaps settled coins, and the two operators outside each accepted quorum record it. Where the two spends overlap, only three operators are clear.
    The wallet said that a reversal would return those coins, but only the fallback time does. No money is lost. Fixed in `9dbfb0a`; the case, which uses the Java wallet, passes.
 3. **The documentation said that coins wait only if they are signed twice at once.** The taps of finding 2 were up to 3 s apart. Corrected in `3ea9851`.
+4. **A split strands the whole spend, not only its overlap. Not fixed.** In the last run, two copies of a wallet signed `[2151, 2423)` and `[2119, 2190)`.
+   The first was refused with `conflict`, but more than n-k operators had recorded it. They may sign nothing else for its coins, and the others cannot
+   vote for it, so `[2190, 2423)` waits for the fallback time although it was signed once. The wallet shows it as `unsettled` and held by operators.
+   The shopper's holdings were exact. `only_overlap_waits` reports this and was left as it is, so the audit fails in a run that has such a split. The remedy is
+   the ledger rule of [stranded-taps.md](stranded-taps.md), which adds the votes for a voided spend to those for a spend to the owner.
 
-Two behaviors are as documented, but may surprise. `wallet sync` does not resume the reversal of a failed `wallet pay`; only the next `wallet pay`
+The cases keep the labels of the table above in the scripts. Two behaviors are as documented, but may surprise. `wallet sync` does not resume the reversal of a failed `wallet pay`; only the next `wallet pay`
 does. And `fund` can fail with `no_committee` against a healthy but cold committee on a busy machine, so callers must retry.
 
 ## Not covered
