@@ -60,6 +60,24 @@ the overloaded machine mostly covered the drain and was of no use.
 
 The median fell from 237 to 226 µs, which is within the spread of the runs. Other commits also lie between the two series, so no gain is established.
 
+## Before and after the module split
+
+The same command at 70,000/s, on another such VM. `3b2a09f` has the new rules, the gateway's state machine and the Prometheus client. `bb208c2` adds the module
+split, sealed validation results, the ledger lookup for retries and the changes above.
+
+| Commit | Within 300 ms | p99, ms | CPU, µs | Host wait, s |
+|---|---|---|---|---|
+| `3b2a09f` | 0.431, 1.0, 0.961 | 289, 77, 471 | 357, 217, 251 | 2,647, 31, 5 |
+| `bb208c2` | 0.401, 1.0, 1.0 | 1,008, 75, 71 | 370, 226, 224 | 2,093, 4, 7 |
+
+The first pair ran on a starved host. The later commit has the lower median and passed more often, but its runs without overload cost 3 to 4% more than the
+earlier commit's only one. Both differences are within the spread.
+
+## On eight cores
+
+A whole 5-of-7 cluster of 37 processes saturates an 8-core VM at 1,000/s, in the release too: 76% within 300 ms there, against 61%, and 8% against 12% at 2,000/s
+(one run each). Such machines cannot stand in for the 32-core one.
+
 ## Not done
 
 Keeping followed spends only on the primary would save four of the six extra writes. Every failover would then have to read the ledger's history before
