@@ -26,6 +26,9 @@ timeout. The load average is that of the whole machine. The workloads are in `wo
 | The same | Four nodes per operator; a warm-up of 40 s to 4,000/s | 75 to 94 | 8% in the first 10 s, then under 1%. With a 300 ms timeout and 8,000/s (load 44), nothing was accepted |
 | `distant-quorum-loss` | Shared host, 1,000/s, 18 ms links, 300 ms timeout, 8 cores | 59 to 63 | 97 accepted a second to the end, at p50 163 ms. The terminal refused 51,105 taps. Its throttle had already engaged in the warm-up |
 
+`gates.json` itself, at 8,000/s on 28 cores with nothing else on them, collapsed in its warm-up and accepted no tap in the first 50 s of the measured
+interval. It was stopped after about 3 minutes of draining, so its history was not checked.
+
 `cold-start`, `gateway-restart`, `idle-http` and `mass-reconnection` have no usable measurement yet.
 
 - With 29 cold JVMs, separate terminals collapse the network during the warm-up, and it does not recover. That is why most of these
