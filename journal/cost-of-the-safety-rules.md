@@ -73,6 +73,18 @@ split, sealed validation results, the ledger lookup for retries and the changes 
 The first pair ran on a starved host. The later commit has the lower median and passed more often, but its runs without overload cost 3 to 4% more than the
 earlier commit's only one. Both differences are within the spread.
 
+## At 5-of-7
+
+`races` met 300 ms for only 90% of its taps on a busy host, so it ran alternately with the release, both at 5-of-7, 10,000/s and `--duration 30`. Guarantors do not
+follow the ledger there, and the two cost the same.
+
+| Commit | Within 300 ms | p99, ms | CPU, µs | Host wait, s |
+|---|---|---|---|---|
+| `9f6e65e` | 0.813, 1.0, 1.0 | 782, 148, 52 | 1,948, 1,672, 1,743 | 476, 84, 4 |
+| `bb208c2` | 0.846, 1.0, 1.0 | 762, 106, 73 | 1,941, 1,664, 1,791 | 499, 10, 10 |
+
+The release's first run also had violations, whose kind was not recorded.
+
 ## On eight cores
 
 A whole 5-of-7 cluster of 37 processes saturates an 8-core VM at 1,000/s, in the release too: 76% within 300 ms there, against 61%, and 8% against 12% at 2,000/s
