@@ -24,7 +24,6 @@ import {
   type Spend,
   signedSpendCodec,
   spendCodec,
-  sumAmounts,
 } from "./objects.js";
 import { isRetryable, type RefusalCode, refusalCodeCodec } from "./refusals.js";
 import { type Deadline, retryUntil } from "./retry.js";
@@ -59,7 +58,6 @@ export type SettlementAmounts = {
 type SettlementState = (typeof SETTLEMENT_STATES)[number];
 type Settled<Fields, Kind = SettlementState> = Kind extends string ? { kind: Kind } & Fields : never;
 export type SettlementOutcome = Refused | Settled<SettlementAmounts>;
-type SettlementOutcomeV1 = Refused | Settled<{ refundedAmount: bigint }>;
 export type PaymentRequest = {
   credential: Credential | undefined;
   payment: Payment;
@@ -80,49 +78,21 @@ export const paymentOutcomeCodec = union<PaymentOutcome | { kind: "in_progress" 
   in_progress: [4, struct({})],
 });
 
-function createSettlementCodec<Fields>(fields: Codec<Fields>): Codec<Refused | Settled<Fields>> {
-  const states = SETTLEMENT_STATES.map((state, index) => [state, [index + 1, fields]]);
-  return union({ refused: [0, refusedCodec], ...Object.fromEntries(states) }) as Codec<Refused | Settled<Fields>>;
-}
+const settlementAmountsCodec = struct<SettlementAmounts>({
+  paidAmount: varint,
+  refundedAmount: varint,
+  owedAmount: varint,
+});
+const settlementVariants = SETTLEMENT_STATES.map((state, index) => [state, [index + 1, settlementAmountsCodec]]);
+const settlementOutcomeCodec = union<SettlementOutcome>({
+  refused: [0, refusedCodec],
+  ...Object.fromEntries(settlementVariants),
+});
 
-const settlementOutcomeCodec = createSettlementCodec(
-  struct<SettlementAmounts>({ paidAmount: varint, refundedAmount: varint, owedAmount: varint }),
-);
-const settlementOutcomeV1Codec = createSettlementCodec(struct({ refundedAmount: varint }));
-
-/** A method, and the one that gateways of version 1 have instead. */
-type SettlementMethod<Q> = Method<readonly Q[], readonly SettlementOutcome[]> & {
-  version1?: Method<readonly Q[], readonly SettlementOutcomeV1[]>;
-};
+type SettlementMethod<Q> = Method<readonly Q[], readonly SettlementOutcome[]>;
 
 function defineSettlementMethod<Q>(id: number, request: Codec<Q>): SettlementMethod<Q> {
   return { id, request: list(request, 1024), response: list(settlementOutcomeCodec) };
-}
-
-function addVersion1<Q>(method: SettlementMethod<Q>, id: number, request = method.request): SettlementMethod<Q> {
-  return { ...method, version1: { id, request, response: list(settlementOutcomeV1Codec) } };
-}
-
-/** A gateway of version 1 reports a refund whether or not the merchant can fund it, so the refund counts as owed. */
-function convertVersion1(outcome: SettlementOutcomeV1, spend: Spend): SettlementOutcome {
-  const amounts = { paidAmount: 0n, refundedAmount: 0n, owedAmount: 0n };
-  const amount = sumAmounts(spend.inputs);
-  switch (outcome.kind) {
-    case "refused":
-      return outcome;
-    case "unknown":
-    case "claimed":
-    case "voided":
-      return { kind: outcome.kind, ...amounts };
-    case "received":
-    case "confirmed":
-      return { kind: outcome.kind, ...amounts, paidAmount: amount, owedAmount: outcome.refundedAmount };
-    case "refund_due":
-      return { kind: outcome.kind, ...amounts, paidAmount: amount, owedAmount: amount };
-    case "refunded":
-    case "refund_owed":
-      return { kind: "refund_owed", ...amounts };
-  }
 }
 
 const SUBMIT_PAYMENTS = {
@@ -140,23 +110,15 @@ const SUBMIT_PAYMENTS = {
   response: list(paymentOutcomeCodec),
 };
 const paymentFields = { signedSpend: signedSpendCodec, locks: list(provenLockCodec) };
-const reversalFields = { credential: credentialCodec, ...paymentFields };
-const REVERSE_PAYMENTS = addVersion1(
-  defineSettlementMethod(405, struct({ paymentId: paymentIdCodec, ...reversalFields, awaitsFinality: bool })),
-  401,
-  list(struct(reversalFields)) as Codec<never>,
+const REVERSE_PAYMENTS = defineSettlementMethod(
+  405,
+  struct({ paymentId: paymentIdCodec, credential: credentialCodec, ...paymentFields, awaitsFinality: bool }),
 );
-const REFUND_PAYMENTS = addVersion1(
-  defineSettlementMethod(
-    406,
-    struct({ credential: credentialCodec, spend: spendCodec, refundId: u64, amount: amountCodec }),
-  ),
-  402,
+const REFUND_PAYMENTS = defineSettlementMethod(
+  406,
+  struct({ credential: credentialCodec, spend: spendCodec, refundId: u64, amount: amountCodec }),
 );
-const GET_PAYMENT_STATUS = addVersion1(
-  defineSettlementMethod(407, struct({ credential: credentialCodec, spend: spendCodec })),
-  403,
-);
+const GET_PAYMENT_STATUS = defineSettlementMethod(407, struct({ credential: credentialCodec, spend: spendCodec }));
 const COMPLETE_SPENDS = defineSettlementMethod(408, struct(paymentFields));
 const GET_TIME_BOUND = { id: 404, request: empty, response: varint };
 
@@ -244,11 +206,13 @@ export class GatewayClient {
    */
   reversePayments(credential: Credential, payments: readonly Payment[], attemptIndex: number) {
     const gateway = this.#endpoints[attemptIndex % this.#endpoints.length] as Endpoint;
-    const requests = payments.map((payment) => {
-      const { spend } = payment.signedSpend;
-      return { paymentId: spend.paymentId, credential, ...payment, awaitsFinality: false, spend };
-    });
-    return this.#callSettlementMethod(gateway, REVERSE_PAYMENTS, requests, ATTEMPT_TIMEOUT_MILLIS);
+    const requests = payments.map((payment) => ({
+      paymentId: payment.signedSpend.spend.paymentId,
+      credential,
+      ...payment,
+      awaitsFinality: false,
+    }));
+    return this.transport.call(gateway, REVERSE_PAYMENTS, requests, ATTEMPT_TIMEOUT_MILLIS);
   }
 
   refundPayment(credential: Credential, refund: Refund, deadline: Deadline): Promise<SettlementOutcome> {
@@ -261,7 +225,7 @@ export class GatewayClient {
 
   /**
    * Asks a gateway to certify and submit a spend that the ledger has voided. `locks` may be empty. The outcome is
-   * `voided` if the gateway has taken on the work. Rejects with `UNKNOWN_METHOD` at a gateway of version 1.
+   * `voided` if the gateway has taken on the work.
    */
   completeSpend(payment: Payment, deadline: Deadline): Promise<SettlementOutcome> {
     return this.#callUntilFinal(COMPLETE_SPENDS, { ...payment, spend: payment.signedSpend.spend }, deadline);
@@ -291,24 +255,6 @@ export class GatewayClient {
     return { kind: "timed_out" };
   }
 
-  async #callSettlementMethod<Q>(
-    gateway: Endpoint,
-    method: SettlementMethod<Q>,
-    requests: readonly (NoInfer<Q> & { spend: Spend })[],
-    timeoutMillis: number,
-  ): Promise<readonly SettlementOutcome[]> {
-    try {
-      return await this.transport.call(gateway, method, requests, timeoutMillis);
-    } catch (error) {
-      if (!(error instanceof CallError && error.code === "UNKNOWN_METHOD" && method.version1)) throw error;
-      const outcomes = await this.transport.call(gateway, method.version1, requests, timeoutMillis);
-      if (outcomes.length !== requests.length) {
-        throw new CallError("MALFORMED", `expected ${requests.length} outcomes, got ${outcomes.length}`);
-      }
-      return requests.map(({ spend }, index) => convertVersion1(outcomes[index] as SettlementOutcomeV1, spend));
-    }
-  }
-
   #callUntilFinal<Q>(
     method: SettlementMethod<Q>,
     request: NoInfer<Q> & { spend: Spend },
@@ -318,7 +264,7 @@ export class GatewayClient {
     return retryUntil(`gateway method ${method.id}`, deadline, async (attemptIndex) => {
       const gateway = gateways[attemptIndex % gateways.length] as Endpoint;
       const timeoutMillis = Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS);
-      const outcome = getOnlyElement(await this.#callSettlementMethod(gateway, method, [request], timeoutMillis));
+      const outcome = getOnlyElement(await this.transport.call(gateway, method, [request], timeoutMillis));
       if (outcome.kind === "refused" && isRetryable(outcome.code))
         throw new CallError("UNAVAILABLE", `refused with ${outcome.code}`);
       return outcome;

@@ -63,7 +63,6 @@ export class GuarantorClient {
     return this.#queryPrimary(operator, subject, GET_OFFSETS, lockIds);
   }
 
-  /** Rejects with `UNKNOWN_METHOD` if the operator serves only `getOffsets`. */
   getRecords(operator: Hex, subject: Partitioned, ranges: readonly Input[]): Promise<readonly RecordPage[]> {
     return this.#queryPrimary(operator, subject, GET_RECORDS, ranges);
   }

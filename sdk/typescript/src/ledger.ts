@@ -30,7 +30,6 @@ import {
   lockTermsCodec,
   type Spend,
   spendCodec,
-  sumAmounts,
 } from "./objects.js";
 import { Deadline, retryUntil } from "./retry.js";
 import { CallError, type Endpoint, getOnlyElement, type Method, TlsTransport, type Transport } from "./transport.js";
@@ -207,7 +206,6 @@ const METHODS = {
 
 export type Registry = ReturnType<typeof METHODS.getRegistry.response.read>;
 export type OperatorRecord = Registry["operators"][number];
-type SpendStatus = ReturnType<typeof METHODS.getSpendStatuses.response.read>[number];
 
 export function sumIntervals(intervals: readonly Interval[]): bigint {
   return intervals.reduce((sum, { start, end }) => sum + end - start, 0n);
@@ -216,31 +214,6 @@ export function sumIntervals(intervals: readonly Interval[]): bigint {
 export function splitIntoChunks<T>(items: readonly T[], chunkSize: number): T[][] {
   const chunkCount = Math.ceil(items.length / chunkSize);
   return Array.from({ length: chunkCount }, (_, index) => items.slice(index * chunkSize, (index + 1) * chunkSize));
-}
-
-/** The first release does not track the payment of refunds and claims, so both count as owed. */
-function convertSpendStatus(spend: Spend, status: SpendStatus): SpendDetails {
-  const getAmountFor = (...outcomes: (LedgerOutcome | undefined)[]) =>
-    outcomes.includes(status.certificate?.outcome) ? sumAmounts(spend.inputs) : 0n;
-  return {
-    ...status,
-    lockPaidAmount: getAmountFor("settled", "settled_to_account"),
-    bondPaidAmount: 0n,
-    outstandingAmount: status.reversal === undefined ? getAmountFor("claimed") : 0n,
-    isPriorityClaim: false,
-    returnedAmount: getAmountFor("returned"),
-    refundReceived: 0n,
-    refundInTransit: 0n,
-    refundOwed: status.refundedAmount,
-    reservedUntilHeight: 0n,
-  };
-}
-
-/** Calls `fallback` if the ledger runs a release that lacks the method of `call`. */
-function fallBack<R>(call: Promise<R>, fallback: () => Promise<R>): Promise<R> {
-  return call.catch((error) =>
-    error instanceof CallError && error.code === "UNKNOWN_METHOD" ? fallback() : Promise.reject(error),
-  );
 }
 
 export function computeOperationId(networkId: Hex, body: OperationBody): Hex {
@@ -296,14 +269,7 @@ export class Ledger {
 
   /** Adds the reserved part of the balance, and the newest batch all of whose credits the balance includes. */
   getAccountDetails(account: Hex) {
-    const { genesisTimeMillis, batchIntervalMillis } = this.#network;
-    return fallBack(
-      this.#call(this.#network.getAccountPartition(account), METHODS.getAccountDetails, account),
-      async () => {
-        const creditedHeight = ((await this.getTimeMillis()) - genesisTimeMillis) / batchIntervalMillis;
-        return { ...(await this.getAccount(account)), reservedAmount: 0n, nextReleaseHeight: 0n, creditedHeight };
-      },
-    );
+    return this.#call(this.#network.getAccountPartition(account), METHODS.getAccountDetails, account);
   }
 
   /** Returns `undefined` if the lock does not exist yet. */
@@ -341,11 +307,7 @@ export class Ledger {
       const indexes = [...partitions.keys()].filter((index) => partitions[index] === partition);
       for (const chunk of splitIntoChunks(indexes, MAX_QUERY_SPENDS)) {
         const request = chunk.map((index) => spends[index] as Spend);
-        const answers = await fallBack(this.#call(partition, METHODS.getSpendDetails, request), async () =>
-          (await this.#call(partition, METHODS.getSpendStatuses, request)).map((status, index) =>
-            convertSpendStatus(request[index] as Spend, status),
-          ),
-        );
+        const answers = await this.#call(partition, METHODS.getSpendDetails, request);
         for (const [position, index] of chunk.entries()) details[index] = answers[position] as SpendDetails;
       }
     }

@@ -6,7 +6,6 @@ const MAX_BODY_BYTES = 8 << 20;
 const MAX_QUEUED_BYTES = 32 << 20;
 const PING_TIMEOUT_MILLIS = 4_000;
 const FrameKind = { request: 1, response: 2, error: 3, ping: 4, pong: 5 } as const;
-const RETRYABLE_ERRORS = ["OVERLOADED", "UNAVAILABLE", "TIMEOUT", "INTERNAL"] as const;
 const ERROR_CODES = [
   "MALFORMED",
   "TOO_LARGE",
@@ -17,8 +16,12 @@ const ERROR_CODES = [
   "INVALID_ARGUMENT",
   "NOT_FOUND",
   "FAILED_PRECONDITION",
-  ...RETRYABLE_ERRORS,
+  "OVERLOADED",
+  "UNAVAILABLE",
+  "TIMEOUT",
+  "INTERNAL",
 ] as const;
+const RETRYABLE_ERRORS: readonly ErrorCode[] = ["UNKNOWN_METHOD", "OVERLOADED", "UNAVAILABLE", "TIMEOUT", "INTERNAL"];
 const errorCodec = struct({ code: enumeration(1, ERROR_CODES), message: string });
 
 export type ErrorCode = (typeof ERROR_CODES)[number];
@@ -35,7 +38,7 @@ export class CallError extends Error {
     message: string,
   ) {
     super(`${code}: ${message}`);
-    this.retryable = RETRYABLE_ERRORS.some((retryableCode) => retryableCode === code);
+    this.retryable = RETRYABLE_ERRORS.includes(code);
   }
 }
 

@@ -12,7 +12,7 @@ import type { CommitteePenalty } from "./wallet-state.js";
 const GRACE_PERIOD_MILLIS = 1_000;
 /** Exceeds any number of convictions. */
 const RETIRED_PENALTY = 1_000;
-const SILENT: Answer = { records: [], known: { start: 0n, end: 0n } };
+const SILENT: Answer = { records: [], knownEnd: 0n };
 
 /** The committees of one registry: which are fit to guard funds, and what their unconvicted members answer. */
 export class Committees {
@@ -109,19 +109,11 @@ export class Committees {
     return (await Promise.all(splitIntoChunks(ranges, MAX_QUERY_RANGES).map(probeChunk))).flat();
   }
 
-  /** An operator of the first release reports only offsets, which show that a range is clear if it lies above. */
   async #askRecords(operator: Hex, subject: Partitioned, ranges: readonly Input[]): Promise<Answer[]> {
-    try {
-      return (await this.guarantors.getRecords(operator, subject, ranges)).map(({ records, hasMore }) => ({
-        records,
-        known: { start: 0n, end: hasMore ? (records.at(-1)?.end ?? 0n) : VARINT_LIMIT },
-      }));
-    } catch (error) {
-      if (!(error instanceof CallError && error.code === "UNKNOWN_METHOD")) throw error;
-      const lockIds = ranges.map(({ lockId }) => lockId);
-      const offsets = await this.guarantors.getOffsets(operator, subject, lockIds);
-      return offsets.map((start) => ({ records: [], known: { start, end: VARINT_LIMIT } }));
-    }
+    return (await this.guarantors.getRecords(operator, subject, ranges)).map(({ records, hasMore }) => ({
+      records,
+      knownEnd: hasMore ? (records.at(-1)?.end ?? 0n) : VARINT_LIMIT,
+    }));
   }
 
   async #checkQuorum(committee: Committee, owner: Hex): Promise<boolean> {

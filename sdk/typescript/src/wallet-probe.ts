@@ -8,8 +8,8 @@ import type { WaitingRange } from "./wallet-state.js";
 const MAX_RECOVERY_COUNT = 32;
 
 type Segment = Interval & { clearAnswers: readonly Answer[] };
-/** One operator's records, which are complete only for the coins of `known`. */
-export type Answer = { records: readonly RecordedRange[]; known: Interval };
+/** One operator's records, which are complete only for the coins below `knownEnd`. */
+export type Answer = { records: readonly RecordedRange[]; knownEnd: bigint };
 /** What the unconvicted members of a committee have recorded in one range. */
 export type Probe = { committee: Committee; range: Input; answers: readonly Answer[] };
 export type RecoveryPlan = { recoveries: Input[]; waitingRanges: WaitingRange[] };
@@ -23,8 +23,7 @@ function findRecords({ records }: Answer, { start, end }: Interval): RecordedRan
 }
 
 function isClear(answer: Answer, interval: Interval): boolean {
-  const { known } = answer;
-  return known.start <= interval.start && interval.end <= known.end && findRecords(answer, interval).length === 0;
+  return interval.end <= answer.knownEnd && findRecords(answer, interval).length === 0;
 }
 
 /** Returns whether k operators may still vote for the spend `spendId`, whose inputs `probes` cover. */
@@ -37,17 +36,9 @@ export function canCertify(probes: readonly Probe[], spendId: Hex): boolean {
   return answers.filter(mayVote).length >= committee.threshold;
 }
 
-/**
- * Refines the probe of a range that was signed in the one spend `spendId`. If that cannot settle, its records refuse every
- * spend. If n = 2k - 1, operators that report only an offset count as clear, because one of two spends gets k votes.
- */
-export function assumeSingleSpend(probe: Probe, spendId: Hex, canSettle: boolean): Probe {
-  const hasWinner = 2 * probe.committee.threshold - probe.committee.operators.length === 1;
-  const answers = probe.answers.map(({ records, known }) => ({
-    records,
-    known: hasWinner ? { ...known, start: 0n } : known,
-  }));
-  return excludeRecords({ ...probe, answers }, (record) => record.spendId === spendId && !canSettle);
+/** Treats the records of a spend that can never get k votes as refusals of every spend. */
+export function excludeSpend(probe: Probe, spendId: Hex): Probe {
+  return excludeRecords(probe, (record) => record.spendId === spendId);
 }
 
 /** A spend that overlaps settled coins can never get k votes, whichever device signed it. */
@@ -59,9 +50,9 @@ export function excludeOverlaps(probe: Probe, settledRanges: readonly Interval[]
 
 /** Treats the matching records as refusals of every spend. */
 function excludeRecords(probe: Probe, isExcluded: (record: RecordedRange) => boolean): Probe {
-  const answers = probe.answers.map(({ records, known }) => ({
+  const answers = probe.answers.map(({ records, knownEnd }) => ({
     records: records.map((record) => (isExcluded(record) ? { ...record, spendId: undefined } : record)),
-    known,
+    knownEnd,
   }));
   return { ...probe, answers };
 }
@@ -70,7 +61,7 @@ function excludeRecords(probe: Probe, isExcluded: (record: RecordedRange) => boo
 function listSegments({ range, answers }: Probe): Segment[] {
   const whole = convertRange(range);
   const bounds = answers
-    .flatMap(({ records, known }) => [known, ...records].flatMap(({ start, end }) => [start, end]))
+    .flatMap(({ records }) => records.flatMap(({ start, end }) => [start, end]))
     .filter((bound) => whole.start < bound && bound < whole.end);
   const ends = [...new Set([...bounds, whole.end])].sort((a, b) => Number(a - b));
   return ends.map((end, index) => {

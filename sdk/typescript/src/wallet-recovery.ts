@@ -5,7 +5,7 @@ import type { Network } from "./network.js";
 import { computeSpendId, type Input, inputCodec, type Payment, type Spend, sumAmounts } from "./objects.js";
 import { CoinSet } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
-import { assumeSingleSpend, canCertify, excludeOverlaps, type Probe, planRecovery } from "./wallet-probe.js";
+import { canCertify, excludeOverlaps, excludeSpend, type Probe, planRecovery } from "./wallet-probe.js";
 import { isOverdue } from "./wallet-refresh.js";
 import { getSpend, listHeldInputs, type PaymentRecord, type WaitingRange, type WalletState } from "./wallet-state.js";
 
@@ -105,9 +105,8 @@ export class RangeRecovery {
     const { spend } = payment.signedSpend;
     const spendId = computeSpendId(this.network.networkId, spend);
     const canSettle = sumAmounts(ranges) === sumAmounts(spend.inputs) && canCertify(probes, spendId);
-    if (!canSettle || !reversedSpends.has(spend)) {
-      return probes.map((probe) => assumeSingleSpend(probe, spendId, canSettle));
-    }
+    if (!canSettle) return probes.map((probe) => excludeSpend(probe, spendId));
+    if (!reversedSpends.has(spend)) return probes;
     actions.reversedPayments.push(payment);
     actions.waitingRanges.push(...ranges.map((range) => ({ range, reason: "completing_reversal" as const })));
     return [];

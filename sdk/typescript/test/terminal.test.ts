@@ -184,28 +184,20 @@ test("a flipped bit in the log does not reverse an accepted payment", async (con
   await assert.rejects(openTerminal(context, {}, directory), CorruptStoreError);
 });
 
-test("a gateway of version 1 takes the reversal, and its refunds count as owed", async (context) => {
-  const failAsUnknown = () => Promise.reject(new CallError("UNKNOWN_METHOD", "the mock server lacks the method"));
-  const { terminal, transport, invoice, payment } = await openTerminal(context, {
+test("a reversal stays pending while the gateways lack the method", async (context) => {
+  const unknownMethod = new CallError("UNKNOWN_METHOD", "the mock server lacks the method");
+  let attemptCount = 0;
+  const { terminal, invoice, payment } = await openTerminal(context, {
     [SUBMIT]: () => [{ kind: "refused", code: "conflict" }],
-    [REVERSE]: failAsUnknown,
-    406: failAsUnknown,
-    407: failAsUnknown,
-    401: () => [{ kind: "voided", refundedAmount: 0n }],
-    402: () => [{ kind: "refunded", refundedAmount: 0n }],
-    403: () => [{ kind: "confirmed", refundedAmount: 80n }],
+    [REVERSE]: () =>
+      ++attemptCount < 3
+        ? Promise.reject(unknownMethod)
+        : [{ kind: "voided", paidAmount: 0n, refundedAmount: 0n, owedAmount: 0n }],
   });
   await terminal.submit(invoice, payment, LONG_TIMEOUT);
   await terminal.awaitReversals();
-  assert.equal(transport.getCalls(401).length, 1);
-  const { spend } = payment.signedSpend;
-  assert.equal((await terminal.refund({ spend, refundId: 1n, amount: 80n })).kind, "refund_owed");
-  assert.deepEqual(await terminal.getPaymentStatus(spend), {
-    kind: "confirmed",
-    paidAmount: 280n,
-    refundedAmount: 0n,
-    owedAmount: 80n,
-  });
+  assert.equal(attemptCount, 3);
+  assert.ok(unknownMethod.retryable);
 });
 
 test("a directory opens once at a time, and only for its terminal", async (context) => {

@@ -4,7 +4,7 @@ import { decode, encode, type Hex, varint } from "../src/codec.js";
 import { computeHash, generateHex, SigningKey } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import type { RecordedRange } from "../src/guarantor.js";
-import type { Decision, LockStatus } from "../src/ledger.js";
+import type { Decision, LockStatus, SpendDetails } from "../src/ledger.js";
 import { Network, type NetworkFile } from "../src/network.js";
 import {
   batchHeaderCodec,
@@ -90,14 +90,16 @@ export function createReceipt(submission: Uint8Array, outcome: string, outcomeId
   return { submissionHash, decisions: [{ outcome, height: 0n }], signature };
 }
 
-function failUnknownMethod(): never {
-  throw new CallError("UNKNOWN_METHOD", "the mock server runs the first release");
+export function createDetails(fields: Partial<SpendDetails>): SpendDetails {
+  const amounts = { lockPaidAmount: 0n, bondPaidAmount: 0n, outstandingAmount: 0n, returnedAmount: 0n };
+  const refunds = { refundedAmount: 0n, refundReceived: 0n, refundInTransit: 0n, refundOwed: 0n };
+  const status = { certificate: undefined, reversal: undefined, confirmedHeight: 1n };
+  return { ...status, ...amounts, ...refunds, isPriorityClaim: false, reservedUntilHeight: 0n, ...fields };
 }
 
 class MockOperator {
   readonly records: (RecordedRange & { lockId: Hex })[] = [];
   isDown = false;
-  servesRecords = true;
 
   findRecords({ lockId, offset, amount }: Input) {
     return this.records.filter(
@@ -129,15 +131,13 @@ class MockOperator {
         routes: [{ startKey: 0n, addressIndex: 1 }],
       }),
       [GET_OFFSETS]: () => request.items.map(getOffset),
-      [GET_RECORDS]: this.servesRecords
-        ? () => request.items.map((range) => ({ records: this.findRecords(range), hasMore: false }))
-        : failUnknownMethod,
+      [GET_RECORDS]: () => request.items.map((range) => ({ records: this.findRecords(range), hasMore: false })),
     };
     return (handlers[methodId] ?? failCall)();
   }
 }
 
-/** Guarantors that sign once, a ledger of the first release, and gateways that are down until `startGateways`. */
+/** Guarantors that sign once, a ledger, and gateways that are down until `startGateways`. */
 export class MockNetwork extends MockTransport {
   readonly operators = OPERATOR_KEYS.map(() => new MockOperator());
   readonly statuses: LockStatus[] = [];
@@ -167,17 +167,15 @@ export class MockNetwork extends MockTransport {
         locks: this.statuses.filter(({ state, lock }) => state === "open" && lock.terms.committeeId === committeeId),
       }),
       [GET_LOCK]: (lockId: Hex) => this.#findLock(lockId) ?? Promise.reject(new CallError("NOT_FOUND", lockId)),
-      [GET_SPEND_STATUSES]: (spends: Spend[]) =>
-        spends
-          .map((spend) => computeSpendId(networkId, spend))
-          .map((spendId) => ({
-            certificate: this.#decisions.get(spendId),
-            reversal: this.voidedIds.has(spendId) ? { outcome: "voided", height: 1n } : undefined,
-            refundedAmount: 0n,
-            confirmedHeight: this.#height,
-          })),
-      [GET_ACCOUNT_DETAILS]: failUnknownMethod,
-      [GET_SPEND_DETAILS]: failUnknownMethod,
+      [GET_SPEND_STATUSES]: (spends: Spend[]) => spends.map((spend) => this.#getSpendDetails(spend)),
+      [GET_SPEND_DETAILS]: (spends: Spend[]) => spends.map((spend) => this.#getSpendDetails(spend)),
+      [GET_ACCOUNT_DETAILS]: () => ({
+        balance: this.#accountBalance,
+        refundDebt: 0n,
+        reservedAmount: 0n,
+        nextReleaseHeight: 0n,
+        creditedHeight: this.#height,
+      }),
     });
   }
 
@@ -186,6 +184,19 @@ export class MockNetwork extends MockTransport {
     if (operator === undefined) return super.call(endpoint, method, request);
     const response = operator.answer(endpoint.port, method.id, request as never);
     return decode(method.response, encode(method.response, response as R));
+  }
+
+  #getSpendDetails(spend: Spend) {
+    const spendId = computeSpendId(networkId, spend);
+    const certificate = this.#decisions.get(spendId);
+    const amount = sumAmounts(spend.inputs);
+    return createDetails({
+      certificate,
+      reversal: this.voidedIds.has(spendId) ? { outcome: "voided", height: 1n } : undefined,
+      confirmedHeight: this.#height,
+      lockPaidAmount: certificate?.outcome.startsWith("settled") ? amount : 0n,
+      returnedAmount: certificate?.outcome === "returned" ? amount : 0n,
+    });
   }
 
   startGateways(): void {

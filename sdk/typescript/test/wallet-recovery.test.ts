@@ -3,19 +3,19 @@ import { type TestContext, test } from "node:test";
 import { bytes, encode, struct, u8, varint } from "../src/codec.js";
 import { generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
-import type { LockStatus, SpendDetails } from "../src/ledger.js";
+import type { LockStatus } from "../src/ledger.js";
 import { computeSpendId, type Payment, paymentCodec } from "../src/objects.js";
 import { Store } from "../src/store.js";
 import { Wallet } from "../src/wallet.js";
 import type { Balance } from "../src/wallet-balance.js";
 import {
   COMPLETE_SPENDS,
+  createDetails,
   createInvoice,
   createWallet,
   EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
   GET_SPEND_DETAILS,
-  GET_SPEND_STATUSES,
   NETWORK,
   SUBMIT_PAYMENTS,
 } from "./wallet-fixtures.js";
@@ -48,13 +48,6 @@ async function createFixture(context: TestContext) {
       return wallet.getBalance();
     },
   };
-}
-
-function createDetails(fields: Partial<SpendDetails>): SpendDetails {
-  const amounts = { lockPaidAmount: 0n, bondPaidAmount: 0n, outstandingAmount: 0n, returnedAmount: 0n };
-  const refunds = { refundedAmount: 0n, refundReceived: 0n, refundInTransit: 0n, refundOwed: 0n };
-  const status = { certificate: undefined, reversal: undefined, confirmedHeight: 1n };
-  return { ...status, ...amounts, ...refunds, isPriorityClaim: false, reservedUntilHeight: 0n, ...fields };
 }
 
 function openStore({ publicKey }: Wallet, directory: string): Promise<Store> {
@@ -121,17 +114,6 @@ test("a tap that was voided with three operators down returns when they are back
   for (const operator of stopped) operator.isDown = false;
   assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 700n);
   assert.deepEqual(listSubmittedSpends(), []);
-});
-
-test("operators that report only offsets clear only a range above them", async (context) => {
-  const { wallet, transport, synchronizeRepeatedly } = await createFixture(context);
-  for (const operator of transport.operators) operator.servesRecords = false;
-  transport.recordAt(await wallet.pay(createInvoice(100n)), 0, 1, 2);
-  transport.submit(await wallet.pay(createInvoice(200n)));
-  await wallet.pay(createInvoice(400n));
-
-  const balance = await synchronizeRepeatedly(wallet, 9_800n);
-  assert.deepEqual([balance.account, balance.unsettled, listReasons(balance)], [400n, 100n, ["no_quorum"]]);
 });
 
 test("an old copy of a wallet recovers every gap that the original left", async (context) => {
@@ -228,11 +210,16 @@ test("a merchant's debt is owed until it is paid", async (context) => {
   assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).owed, 0n);
 });
 
-test("a refund at a ledger of the first release is not owed, because it may be paid", async (context) => {
+test("a refund under rules version 1 is not owed, because it may be paid", async (context) => {
   const { wallet, transport } = await createFixture(context);
   transport.submit(await wallet.pay(createInvoice(280n)));
-  transport.handlers[GET_SPEND_STATUSES] = () => [
-    { certificate: { outcome: "settled", height: 1n }, refundedAmount: 80n, confirmedHeight: 1n },
+  transport.handlers[GET_SPEND_DETAILS] = () => [
+    createDetails({
+      certificate: { outcome: "settled", height: 1n },
+      refundedAmount: 80n,
+      refundOwed: 80n,
+      reservedUntilHeight: 0n,
+    }),
   ];
   assert.equal((await wallet.synchronize()).owed, 0n);
 });

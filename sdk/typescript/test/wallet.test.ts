@@ -14,13 +14,14 @@ import { MAX_DIGEST_COUNT, PaidInvoices } from "../src/wallet-invoices.js";
 import { createDirectory } from "./fixtures.js";
 import { ANCHORS } from "./vectors.js";
 import {
+  createDetails,
   createInvoice,
   createLockStatus,
   createReceipt,
   createWallet,
   EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
-  GET_SPEND_STATUSES,
+  GET_SPEND_DETAILS,
   MockNetwork,
   NETWORK,
   SUBMIT_OPERATIONS,
@@ -115,9 +116,7 @@ test("a pending transfer is repeated with the same bytes after a crash, until th
   const restarted = await openAfterCrash();
   await restarted.synchronize();
   const laterCount = listPayments().length;
-  transport.handlers[GET_SPEND_STATUSES] = () => [
-    { certificate: { outcome: "settled", height: 1n }, refundedAmount: 0n, confirmedHeight: 1n },
-  ];
+  transport.handlers[GET_SPEND_DETAILS] = () => [createDetails({ certificate: { outcome: "settled", height: 1n } })];
   await restarted.synchronize();
 
   assert.ok(laterCount > earlierCount);

@@ -159,13 +159,14 @@ class FinalReversalTest {
     }
 
     @Test
-    void guarantorsThatCannotMarkStillReturnTheMoneyAndTheGroupStillRefuses() {
+    void reversalIsNotFinalWhileTheGuarantorsLackTheMarkMethod() {
         fixture.guarantors.forEach(guarantor -> guarantor.canMark = false);
+        assertThat(reverseFinally(payment).refusal()).isEqualTo(RefusalCode.REVERSAL_NOT_FINAL);
 
-        assertThat(reverseFinally(payment).state()).isEqualTo(State.VOIDED);
-
+        fixture.guarantors.forEach(guarantor -> guarantor.canMark = true);
+        fixture.runBatches(10);
+        assertThat(reverseFinally(payment).refusal()).isNull();
         assertThat(submitAt(2).refusal()).isEqualTo(RefusalCode.REVERSED);
-        fixture.runBatches(2);
         assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
     }
 

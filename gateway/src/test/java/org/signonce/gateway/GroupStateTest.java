@@ -126,26 +126,24 @@ class GroupStateTest {
     }
 
     @Test
-    void gatewayBesidePeersOfAnEarlierReleaseNeedsTheLedgerOnlyAtItsFirstStart() {
+    void newDiskIsNotReadyWhileThePeersLackTheMethodsThatRebuildIt() {
         fixture.gatewayMachines.forEach(SimulatedMachine::kill);
-        fixture.gatewayMachines.subList(1, 3).forEach(this::startEarlierRelease);
-        fixture.stopLedger();
+        fixture.gatewayMachines.subList(1, 3).forEach(this::startWithoutRebuildMethods);
         fixture.restartGateway(0, true);
         fixture.runBatches(3);
         assertThat(fixture.gateways[0].isReady()).isFalse();
 
-        fixture.startLedger();
+        fixture.restartGateway(1, false);
+        fixture.runBatches(3);
+        assertThat(fixture.gateways[0].isReady()).isFalse();
+
+        fixture.restartGateway(2, false);
         fixture.runBatches(3);
         assertThat(fixture.gateways[0].isReady()).isTrue();
-        fixture.stopLedger();
-        fixture.restartGateway(0, false);
-        fixture.runBatches(1);
-
-        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     /** Serves only the time bound and the outbox methods 410 to 413, whose requests it acknowledges unread. */
-    private void startEarlierRelease(SimulatedMachine machine) {
+    private void startWithoutRebuildMethods(SimulatedMachine machine) {
         Network network = machine.boot().getNetwork();
         Codec<byte[]> unread = new Codec<>(ByteWriter::writeRaw, reader -> reader.readRaw(reader.getRemaining()));
         for (int id = 410; id <= 413; id++) {

@@ -3,7 +3,6 @@ package org.signonce.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -12,13 +11,15 @@ import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcome.State;
-import org.signonce.protocol.api.gateway.SettlementOutcomeV1;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Network;
 
-/** The binary reversal method that names the tap, and that of version 1. */
+/** A binary reversal must name its tap. */
 class ReversalMethodsTest {
     @Test
     void onlyTheSpendOfTheNamedTapIsReversed() {
@@ -42,28 +43,23 @@ class ReversalMethodsTest {
     }
 
     @Test
-    void version1IsServedByDefault() {
-        var fixture = new GatewayFixture(2);
-        var request =
-                new ReversalRequest(fixture.terminal, fixture.createPayer().signPayment());
+    void retiredMethod401ReversesNothing() {
+        var fixture = new GatewayFixture(3);
+        Payment purchase = fixture.createPayer().signPayment();
+        assertThat(fixture.submitPayment(purchase).isAccepted()).isTrue();
+        var unnamedReversal = new Method<>(
+                401,
+                "gateway.reverse_payments",
+                Access.PUBLIC,
+                Codec.of(ReversalRequest::readFrom).toListCodec("batch size", 1),
+                Empty.CODEC);
 
-        assertThat(callGateway(fixture, GatewayMethods.REVERSE_PAYMENTS_V1, List.of(request))
-                        .getOrThrow())
-                .containsExactly(new SettlementOutcomeV1(State.VOIDED, null, 0));
-    }
-
-    @Test
-    void version1IsRefusedRetryablyIfNamedReversalsAreRequired() {
-        var fixture = new GatewayFixture(3, Map.of("require_named_reversals", true));
-        Payment payment = fixture.createPayer().signPayment();
-        var request = new ReversalRequest(fixture.terminal, payment);
-
-        assertThat(callGateway(fixture, GatewayMethods.REVERSE_PAYMENTS_V1, List.of(request)))
+        assertThat(callGateway(fixture, unnamedReversal, List.of(new ReversalRequest(fixture.terminal, purchase))))
                 .isInstanceOfSatisfying(
                         CallResult.Failure.class,
-                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
-        assertThat(fixture.getSpendStatus(payment).reversal()).isNull();
-        assertThat(fixture.reversePayment(0, request).state()).isEqualTo(State.VOIDED);
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNKNOWN_METHOD));
+        fixture.runBatches(3);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
     }
 
     private static <Q, R> CallResult<R> callGateway(GatewayFixture fixture, Method<Q, R> method, Q request) {

@@ -72,7 +72,7 @@ final class ScriptedGuarantor {
             if (canMark) {
                 handleVote(request.voteRequest(), true, reply);
             } else {
-                reply.fail(ErrorCode.UNKNOWN_METHOD, "scripted earlier release");
+                reply.fail(ErrorCode.UNKNOWN_METHOD, "canMark is false");
             }
         });
     }

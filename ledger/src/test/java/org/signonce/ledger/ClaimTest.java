@@ -2,7 +2,6 @@ package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,10 +17,7 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
-import org.signonce.protocol.api.ledger.MovementPage;
-import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SpendDetails;
@@ -63,25 +59,6 @@ class ClaimTest {
         payments.forEach(ledger::submitAsAcquirer);
         assertThat(ledger.getClaimTotals(firstMerchant)).isEqualTo(new ClaimTotals(1, 1, 0, 1));
         assertThat(ledger.getClaimTotals(secondMerchant)).isEqualTo(new ClaimTotals(1, 99_999, 0, 99_999));
-    }
-
-    @Test
-    void releasedMovementQueryEmitsOnlyReleasedKinds() {
-        Certificate payment = settleBothEndsAndPayTwice().getFirst();
-        var query = new MovementQuery(firstMerchant.getPublicKey(), 0, Long.MAX_VALUE, Long.MAX_VALUE, 8);
-
-        MovementPage page = ledger.call(callback -> ledger.clientEnvironment
-                .getNetwork()
-                .call(
-                        ledger.getPrimary(ledger.getPartition(lock)).getEndpoint(),
-                        LedgerMethods.GET_MOVEMENTS,
-                        query,
-                        Duration.ofSeconds(1),
-                        callback));
-
-        assertThat(page.entries())
-                .extracting(MovementPage.Entry::movement)
-                .containsExactly(AccountMovement.of(AccountMovement.Kind.CLAIM_PAID, 99_998, payment.id()));
     }
 
     @Test

@@ -76,15 +76,6 @@ public enum RefusalCode implements Encodable {
         return retryable;
     }
 
-    /** Returns the nearest true code with an ID of at most 24, which is all that version 1 methods may emit. */
-    public RefusalCode toVersion1() {
-        return switch (this) {
-            case INSUFFICIENT_FUNDS -> REFUND_LIMIT_EXCEEDED;
-            case REVERSAL_NOT_FINAL -> QUORUM_UNAVAILABLE;
-            default -> this;
-        };
-    }
-
     public String getDescription() {
         return description;
     }

@@ -39,7 +39,6 @@ import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
-import org.signonce.protocol.api.gateway.SettlementOutcomeV1;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
@@ -173,8 +172,6 @@ class HttpReversalTest {
         var refund = new RefundRequest(merchant.credential, payment.spend(), 1, 300);
         assertThat(callGateway(GatewayMethods.REFUND_PAYMENTS, refund).refusal())
                 .isEqualTo(RefusalCode.INSUFFICIENT_FUNDS);
-        assertThat(callGateway(GatewayMethods.REFUND_PAYMENTS_V1, refund).refusal())
-                .isEqualTo(RefusalCode.REFUND_LIMIT_EXCEEDED);
 
         JsonNode reversal =
                 merchant.reverseTap(payment, payment.spend().paymentId()).requireSuccess();
@@ -184,8 +181,8 @@ class HttpReversalTest {
                 () -> merchant.get("/v1/settlement").get("refund_debt").asLong() == 300);
         assertThat(summarizePayment(merchant.get(path))).containsExactly("refund_due", 300, 0, 300);
         assertThat(callGateway(
-                        GatewayMethods.GET_PAYMENT_STATUS_V1, new StatusRequest(merchant.credential, payment.spend())))
-                .isEqualTo(new SettlementOutcomeV1(SettlementOutcome.State.REFUND_DUE, null, 0));
+                        GatewayMethods.GET_PAYMENT_STATUS, new StatusRequest(merchant.credential, payment.spend())))
+                .isEqualTo(new SettlementOutcome(SettlementOutcome.State.REFUND_DUE, null, 300, 0, 300));
         assertThat(CLUSTER.getLedger().getAccount(wallet.getPublicKey()).balance())
                 .isZero();
 

@@ -23,7 +23,6 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.transport.MethodSupport;
 
 /** Sends a wallet's read-only questions to all unconvicted members of a committee. */
 final class CommitteePoller {
@@ -92,28 +91,16 @@ final class CommitteePoller {
                         .toList());
     }
 
-    /** An operator of the first release reports only offsets, which show that a range is clear if it lies above. */
     private CompletableFuture<CallResult<List<RangeProbe.Answer>>> askRecords(PublicKey operator, RecordQuery query) {
         return Futures.<CallResult<List<RecordPage>>>capture(
                         callback -> guarantors.getRecords(operator, query, TIMEOUT, callback))
-                .thenCompose(result -> {
-                    if (!MethodSupport.isUnknownMethod(result)) {
-                        return CompletableFuture.completedFuture(result.map(pages ->
-                                pages.stream().map(CommitteePoller::convertPage).toList()));
-                    }
-                    List<Hash> lockIds =
-                            query.ranges().stream().map(Input::lockId).toList();
-                    return askOffsets(operator, query.partitionKey(), lockIds)
-                            .thenApply(fallback -> fallback.map(offsets -> offsets.stream()
-                                    .map(RangeProbe.Answer::ofOffset)
-                                    .toList()));
-                });
+                .thenApply(result -> result.map(pages ->
+                        pages.stream().map(CommitteePoller::convertPage).toList()));
     }
 
     private static RangeProbe.Answer convertPage(RecordPage page) {
         List<RecordedRange> records = page.records();
-        return new RangeProbe.Answer(
-                records, 0, page.hasMore() ? records.getLast().end() : Long.MAX_VALUE);
+        return new RangeProbe.Answer(records, page.hasMore() ? records.getLast().end() : Long.MAX_VALUE);
     }
 
     private CompletableFuture<CallResult<List<Long>>> askOffsets(

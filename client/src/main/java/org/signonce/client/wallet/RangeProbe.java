@@ -27,13 +27,9 @@ record RangeProbe(Committee committee, Input range, List<Answer> answers) {
     /** Beyond this many recovery spends, neighbors are merged, so that a liar cannot fragment the range. */
     private static final int MAX_RECOVERIES = 32;
 
-    /** One operator's records, which are complete only for the coins {@code [knownStart, knownEnd)}. */
-    record Answer(List<RecordedRange> records, long knownStart, long knownEnd) {
-        static final Answer SILENT = new Answer(List.of(), 0, 0);
-
-        static Answer ofOffset(long offset) {
-            return new Answer(List.of(), offset, Long.MAX_VALUE);
-        }
+    /** One operator's records, which are complete only for the coins below {@code knownEnd}. */
+    record Answer(List<RecordedRange> records, long knownEnd) {
+        static final Answer SILENT = new Answer(List.of(), 0);
 
         List<RecordedRange> findRecords(long start, long end) {
             return records.stream()
@@ -48,14 +44,11 @@ record RangeProbe(Committee committee, Input range, List<Answer> answers) {
                                     ? new RecordedRange(record.start(), record.end(), null)
                                     : record)
                             .toList(),
-                    knownStart,
                     knownEnd);
         }
 
         boolean isClear(long start, long end) {
-            return knownStart <= start
-                    && end <= knownEnd
-                    && findRecords(start, end).isEmpty();
+            return end <= knownEnd && findRecords(start, end).isEmpty();
         }
     }
 
@@ -74,22 +67,6 @@ record RangeProbe(Committee committee, Input range, List<Answer> answers) {
                         .allMatch(record -> spendId.equals(record.spendId())))
                 .count();
         return voterCount >= first.committee.threshold();
-    }
-
-    /**
-     * Counts as clear the operators that can report only an offset, if n = 2k - 1. That is safe for a range that was
-     * signed in only one spend, because one of two spends then gets k votes.
-     */
-    RangeProbe assumeSingleSpend() {
-        if (committee.getQuorumOverlap() > 1) {
-            return this;
-        }
-        return new RangeProbe(
-                committee,
-                range,
-                answers.stream()
-                        .map(answer -> new Answer(answer.records(), 0, answer.knownEnd()))
-                        .toList());
     }
 
     /** Treats the records of a spend that can never get k votes as refusals of every spend. */
@@ -140,7 +117,6 @@ record RangeProbe(Committee committee, Input range, List<Answer> answers) {
     private List<Segment> listSegments() {
         NavigableSet<Long> bounds = new TreeSet<>(List.of(range.end()));
         for (Answer answer : answers) {
-            bounds.add(answer.knownStart());
             answer.records().forEach(record -> bounds.addAll(List.of(record.start(), record.end())));
         }
         List<Segment> segments = new ArrayList<>();

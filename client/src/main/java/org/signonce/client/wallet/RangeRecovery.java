@@ -134,9 +134,7 @@ final class RangeRecovery {
                                 waitingRanges.add(new WaitingRange(input, WaitingRange.Reason.COMPLETING_REVERSAL)));
             } else {
                 for (RangeProbe probe : entry.probes()) {
-                    RangeProbe refined = spend == null
-                            ? probe
-                            : (canSettle ? probe : probe.excludeSpend(spend.id())).assumeSingleSpend();
+                    RangeProbe refined = spend == null || canSettle ? probe : probe.excludeSpend(spend.id());
                     waitingRanges.addAll(recoverRange(refined));
                 }
             }

@@ -10,7 +10,6 @@ import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
-import org.signonce.protocol.api.gateway.SettlementOutcomeV1;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
@@ -28,14 +27,12 @@ final class ScriptedGateways {
 
     final List<Submission> submissions = new ArrayList<>();
     final List<ReversalRequest> reversals = new ArrayList<>();
-    final List<ReversalRequest> version1Reversals = new ArrayList<>();
     final Map<Endpoint, Duration> delayByGateway = new HashMap<>();
     PaymentOutcome paymentOutcome = PaymentOutcome.ACCEPTED;
     SettlementOutcome reversalOutcome = SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
     int submitCallCount;
 
-    /** Whether the gateways answer the methods from 405 on as a gateway of version 1 does. */
-    boolean isVersion1;
+    boolean lacksReversalMethod;
 
     ScriptedGateways(Simulation simulation) {
         ENDPOINTS.forEach(
@@ -52,16 +49,12 @@ final class ScriptedGateways {
                     delayByGateway.getOrDefault(endpoint, Duration.ZERO), () -> responder.respond(outcomes));
         });
         environment.getNetwork().register(GatewayMethods.REVERSE_PAYMENTS, (_, requests, responder) -> {
-            if (isVersion1) {
+            if (lacksReversalMethod) {
                 responder.fail(ErrorCode.UNKNOWN_METHOD, "the scripted gateway lacks the method");
                 return;
             }
             requests.forEach(reversal -> reversals.add(reversal.request()));
             responder.respond(Collections.nCopies(requests.size(), reversalOutcome));
-        });
-        environment.getNetwork().register(GatewayMethods.REVERSE_PAYMENTS_V1, (_, requests, responder) -> {
-            version1Reversals.addAll(requests);
-            responder.respond(Collections.nCopies(requests.size(), SettlementOutcomeV1.fromOutcome(reversalOutcome)));
         });
         environment.getNetwork().register(GatewayMethods.GET_TIME_BOUND, (_, _, responder) -> responder.respond(1L));
     }

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.Invoice;
-import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
@@ -23,9 +22,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.GatewayCredential;
-import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
-import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
@@ -112,39 +109,16 @@ class TerminalHostTest {
     }
 
     @Test
-    void reversesAtAGatewayOfVersion1() {
-        gateways.isVersion1 = true;
+    void keepsAReversalWhileTheGatewaysLackTheMethod() {
+        gateways.lacksReversalMethod = true;
         gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.CONFLICT);
-
         assertThat(tapOnce().reversing()).isTrue();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(gateways.reversals).isEmpty();
+
+        gateways.lacksReversalMethod = false;
         simulation.awaitCompletion(host::awaitReversals);
-        assertThat(gateways.version1Reversals)
-                .map(request -> request.signedSpend().id())
-                .isEqualTo(gateways.listSubmittedIds());
-    }
-
-    @Test
-    void spendOfAnotherTapIsNotSentToAGatewayOfVersion1() {
-        gateways.isVersion1 = true;
-        Invoice invoice = host.beginTap(credential, FARE).getInvoice();
-        var replayed = new ReversalRequest(
-                credential, pay(host.beginTap(credential, FARE).getInvoice()));
-        var own = new ReversalRequest(credential, pay(invoice));
-        SettlementOutcome[] outcomes = new SettlementOutcome[2];
-
-        new GatewayClient(simulation.addClientMachine("caller").boot())
-                .reverseTaps(
-                        ScriptedGateways.ENDPOINTS.getFirst(),
-                        Stream.of(replayed, own)
-                                .map(request -> new NamedReversal(invoice.paymentId(), request, false))
-                                .toList(),
-                        TIMEOUT,
-                        (index, outcome) -> outcomes[index] = outcome);
-        simulation.runFor(TIMEOUT);
-
-        assertThat(outcomes)
-                .containsExactly(SettlementOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID), gateways.reversalOutcome);
-        assertThat(gateways.version1Reversals).containsExactly(own);
+        assertThat(gateways.listReversedIds()).isEqualTo(gateways.listSubmittedIds());
     }
 
     @Test

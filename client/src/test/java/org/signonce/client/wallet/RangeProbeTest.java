@@ -21,39 +21,21 @@ import org.signonce.protocol.crypto.SigningKey;
 /** The rules by which a wallet reads its guarantors' answers. */
 class RangeProbeTest {
     private static final Input RANGE = new Input(Hash.ZERO, 100, 900);
-    private static final Answer CLEAR = new Answer(List.of(), 0, Long.MAX_VALUE);
-
-    @Test
-    void offsetsProveARangeClearOnlyAboveThem() {
-        RangeProbe.Plan plan = planRecovery(
-                createProbe(5, 7, Collections.nCopies(7, Answer.ofOffset(400))).assumeSingleSpend());
-
-        assertThat(plan.recoveries()).containsExactly(new Input(Hash.ZERO, 400, 600));
-        assertThat(plan.waitingRanges())
-                .containsExactly(new WaitingRange(new Input(Hash.ZERO, 100, 300), WaitingRange.Reason.NO_QUORUM));
-    }
-
-    @Test
-    void threeOfFiveRecoversOnlyASingleSpendBelowTheOffsets() {
-        RangeProbe probe = createProbe(3, 5, Collections.nCopies(5, Answer.ofOffset(2_000)));
-
-        assertThat(planRecovery(probe.assumeSingleSpend()).recoveries()).containsExactly(RANGE);
-        assertThat(planRecovery(probe).recoveries()).isEmpty();
-    }
+    private static final Answer CLEAR = new Answer(List.of(), Long.MAX_VALUE);
 
     @Test
     void twoLiarsCannotFragmentARange() {
         List<RecordedRange> records = LongStream.range(50, 500)
                 .mapToObj(index -> new RecordedRange(2 * index, 2 * index + 1, null))
                 .toList();
-        RangeProbe probe = createProbe(5, 7, Collections.nCopies(2, new Answer(records, 0, Long.MAX_VALUE)));
+        RangeProbe probe = createProbe(5, 7, Collections.nCopies(2, new Answer(records, Long.MAX_VALUE)));
 
         assertThat(planRecovery(probe).recoveries()).containsExactly(RANGE);
     }
 
     @Test
     void truncatedAnswerIsNotClearBeyondItsLastRecord() {
-        Answer truncated = new Answer(List.of(new RecordedRange(200, 300, null)), 0, 300);
+        Answer truncated = new Answer(List.of(new RecordedRange(200, 300, null)), 300);
 
         assertThat(planRecovery(createProbe(5, 7, Collections.nCopies(3, truncated)))
                         .recoveries())

@@ -23,10 +23,6 @@ import org.signonce.protocol.Committee;
  * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
  * @param maxOutboxBytes the outbox size at which payments are refused
  * @param minQuorumOverlap the acquirer's floor on a committee's 2k - n; the network's floor applies if it is higher
- * @param requireNamedReversals whether the binary reversal method that does not name the tap is refused. It protects
- *     merchants from terminals that do not compare the payment ID, and is off because terminals with an SDK that knows
- *     only that method could not reverse their failed taps. Turn it on once all are upgraded. See
- *     journal/final-reversals.md.
  */
 public record GatewayConfig(
         int maxBatchSize,
@@ -42,10 +38,9 @@ public record GatewayConfig(
         int extraVotes,
         int takeoverDelayMillis,
         long maxOutboxBytes,
-        int minQuorumOverlap,
-        boolean requireNamedReversals) {
+        int minQuorumOverlap) {
     public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 16L << 30, 1, false);
+            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 16L << 30, 1);
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);

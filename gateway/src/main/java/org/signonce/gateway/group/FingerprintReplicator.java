@@ -14,7 +14,6 @@ import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.transport.MethodSupport;
 
 /** Streams the entries of some tables to the peers, in the background. A peer that restarts gets all of them again. */
 final class FingerprintReplicator {
@@ -118,8 +117,7 @@ final class FingerprintReplicator {
                     if (maxLength == 2 * FingerprintMessage.MAX_PAGE_ENTRIES) {
                         sendPages();
                     }
-                } else if (!MethodSupport.isUnknownMethod(result)) {
-                    // A peer of an earlier release gets nothing more, until its upgrade replaces this stream.
+                } else {
                     environment.schedule(RETRY_DELAY, () -> isBusy = false);
                 }
             });

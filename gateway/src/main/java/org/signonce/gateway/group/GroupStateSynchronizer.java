@@ -11,7 +11,6 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.transport.MethodSupport;
 
 /**
  * Stores the convictions, committees, floor and merchants that this gateway knows, and exchanges them with its peers at
@@ -25,7 +24,7 @@ import org.signonce.runtime.transport.MethodSupport;
  *       Whatever two members had stored is then known.
  * </ul>
  *
- * A new disk counts as a state that is lacking. A peer of an earlier release has stored nothing, so it lacks nothing.
+ * A new disk counts as a state that is lacking.
  */
 public final class GroupStateSynchronizer {
     private static final Method<GroupState, GroupState> EXCHANGE = new Method<>(
@@ -55,7 +54,6 @@ public final class GroupStateSynchronizer {
         NONE,
         FAILED,
         UNSYNCHRONIZED_STATE,
-        EARLIER_RELEASE,
         SYNCHRONIZED_STATE
     }
 
@@ -191,7 +189,7 @@ public final class GroupStateSynchronizer {
         }
     }
 
-    /** A peer that restarts or is upgraded begins an exchange itself, so a delivered version is never sent again. */
+    /** A peer that restarts begins an exchange itself, so a delivered version is never sent again. */
     private void sendState(Peer peer) {
         if (peer.isBusy || peer.deliveredVersion == version) {
             return;
@@ -203,9 +201,6 @@ public final class GroupStateSynchronizer {
             if (result instanceof CallResult.Success<GroupState>(GroupState state)) {
                 peer.deliveredVersion = sentVersion;
                 mergePeerState(state);
-            } else if (MethodSupport.isUnknownMethod(result)) {
-                peer.deliveredVersion = sentVersion;
-                recordContact(peer, Contact.EARLIER_RELEASE);
             } else {
                 recordContact(peer, Contact.FAILED);
                 delay = isSynchronized ? CALL_TIMEOUT : MIN_INTERVAL;

@@ -24,7 +24,7 @@ import org.signonce.runtime.rpc.CallResult;
  * <p>A replaced key can still reverse for two accept margins, which covers the time until the replacement is known here.
  */
 public final class MerchantRegistry {
-    /** A ledger of an earlier release has no list, so each active merchant is also looked up this often. */
+    /** The ledger's list may be truncated, so each active merchant is also looked up this often. */
     private static final long REFRESH_MILLIS = 600_000;
 
     private static final long RETRY_MILLIS = 1_000;

@@ -14,7 +14,6 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.storage.Storage;
-import org.signonce.runtime.transport.MethodSupport;
 
 /**
  * Copies the peers' unfinished records when a gateway starts. That restores the second copy of every record that a lost
@@ -91,9 +90,6 @@ final class OutboxRebuilder {
                     if (result instanceof CallResult.Success<OutboxCopyPage>(OutboxCopyPage page)
                             && (page.records().isEmpty() || store.hasCapacity())) {
                         storePage(peer, page);
-                    } else if (MethodSupport.isUnknownMethod(result)) {
-                        // A peer of an earlier release cannot list its records.
-                        finishPeer(peer);
                     } else {
                         statesByPeer.put(peer, PeerState.FAILING);
                         environment.schedule(RETRY_DELAY, () -> requestPage(peer, startId));

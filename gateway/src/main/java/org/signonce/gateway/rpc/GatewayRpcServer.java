@@ -2,7 +2,6 @@ package org.signonce.gateway.rpc;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.payment.PaymentService;
@@ -10,12 +9,8 @@ import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
-import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
-import org.signonce.protocol.api.gateway.ReversalRequest;
-import org.signonce.protocol.api.gateway.SettlementOutcome;
-import org.signonce.protocol.api.gateway.SettlementOutcomeV1;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
@@ -26,7 +21,6 @@ import org.signonce.runtime.rpc.Responder;
 public final class GatewayRpcServer {
     private final Environment environment;
     private final Duration replyLinger;
-    private final boolean requiresNamedReversals;
     private final PaymentService payments;
     private final ReversalService reversals;
     private final SettlementService settlements;
@@ -41,7 +35,6 @@ public final class GatewayRpcServer {
             LedgerTimeBound timeBound) {
         this.environment = environment;
         this.replyLinger = Duration.ofMillis(config.replyLingerMillis());
-        this.requiresNamedReversals = config.requireNamedReversals();
         this.payments = payments;
         this.reversals = reversals;
         this.settlements = settlements;
@@ -59,15 +52,6 @@ public final class GatewayRpcServer {
                 (caller, requests, responder) ->
                         reversals.completeSpends(caller.connectionId(), requests, responder::respond));
         network.register(
-                GatewayMethods.REVERSE_PAYMENTS_V1,
-                (_, requests, responder) -> handleUnnamedReversals(requests, responder));
-        network.register(
-                GatewayMethods.REFUND_PAYMENTS_V1,
-                (_, requests, responder) -> settlements.refundPayments(requests, adaptToVersion1(responder)));
-        network.register(
-                GatewayMethods.GET_PAYMENT_STATUS_V1,
-                (_, requests, responder) -> settlements.getPaymentStatuses(requests, adaptToVersion1(responder)));
-        network.register(
                 GatewayMethods.REFUND_PAYMENTS,
                 (_, requests, responder) -> settlements.refundPayments(requests, responder::respond));
         network.register(
@@ -81,27 +65,6 @@ public final class GatewayRpcServer {
                                 responder::respond,
                                 () -> responder.fail(
                                         ErrorCode.UNAVAILABLE, RefusalCode.NO_TIME_BOUND.getDescription())));
-    }
-
-    /** The refusal is retryable, so that a terminal keeps its reversals until it is upgraded. */
-    private void handleUnnamedReversals(
-            List<ReversalRequest> requests, Responder<List<SettlementOutcomeV1>> responder) {
-        if (requiresNamedReversals) {
-            responder.fail(
-                    ErrorCode.UNAVAILABLE,
-                    "require_named_reversals is set; call " + GatewayMethods.REVERSE_PAYMENTS.name());
-            return;
-        }
-        settlements.reverseTaps(
-                requests.stream()
-                        .map(request -> NamedReversal.ofCheckedSpend(request, /* awaitsFinality= */ false))
-                        .toList(),
-                adaptToVersion1(responder));
-    }
-
-    private static Consumer<List<SettlementOutcome>> adaptToVersion1(Responder<List<SettlementOutcomeV1>> responder) {
-        return outcomes -> responder.respond(
-                outcomes.stream().map(SettlementOutcomeV1::fromOutcome).toList());
     }
 
     private void handlePayments(

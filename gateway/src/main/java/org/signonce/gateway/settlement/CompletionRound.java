@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionPurpose;
@@ -97,7 +97,7 @@ final class CompletionRound {
 
     private void fetchLocks(ReversedSpend spend, ReversalStatus reversal) {
         context.locks.fetchMissingLocks(spend, locks -> {
-            if (locks == null || reversal.status().reversal() == null) {
+            if (locks == null || reversal.proof() == null) {
                 retryReasons.put(spend.signedSpend().id(), RetryReason.UNANSWERED);
             } else {
                 requests.add(new RoundRequest(
@@ -116,21 +116,14 @@ final class CompletionRound {
         unfinishedCount = requests.size();
         if (requests.isEmpty()) {
             finishRequests(0);
+            return;
         }
-        // A ledger partition of an earlier release signs no proofs, so its spends get plain votes.
-        for (boolean hasProof : List.of(true, false)) {
-            List<RoundRequest> batch = requests.stream()
-                    .filter(request -> (request.reversal.proof() != null) == hasProof)
-                    .toList();
-            List<ReversalProof> proofs = batch.stream()
-                    .flatMap(request -> Stream.ofNullable(request.reversal.proof()))
-                    .distinct()
-                    .toList();
-            if (!batch.isEmpty()) {
-                context.receiver.collectCertificates(
-                        batch, new CollectionPurpose.Completion(proofs), VOTE_TIMEOUT, this::storeCertified);
-            }
-        }
+        List<ReversalProof> proofs = requests.stream()
+                .map(request -> Objects.requireNonNull(request.reversal.proof()))
+                .distinct()
+                .toList();
+        context.receiver.collectCertificates(
+                requests, new CollectionPurpose.Completion(proofs), VOTE_TIMEOUT, this::storeCertified);
     }
 
     private void storeCertified(List<CollectionResult<RoundRequest>> decided) {

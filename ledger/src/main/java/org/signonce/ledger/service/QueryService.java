@@ -120,10 +120,7 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_REGISTRY,
                 _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
-        serveAsync(
-                LedgerMethods.GET_MOVEMENTS,
-                (query, reply) -> getMovements(query, result -> reply.accept(result.map(MovementPage::toVersion1))));
-        serveAsync(LedgerMethods.GET_MOVEMENTS_V2, this::getMovements);
+        serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
 
         serveAsync(

@@ -10,7 +10,8 @@ public enum ErrorCode implements Encodable {
     MALFORMED(1, false),
     TOO_LARGE(2, false),
     UNSUPPORTED_VERSION(3, false),
-    UNKNOWN_METHOD(4, false),
+    /** The server lacks the method until it is upgraded, and has not handled the request. */
+    UNKNOWN_METHOD(4, true),
     UNAUTHENTICATED(5, false),
     FORBIDDEN(6, false),
     INVALID_ARGUMENT(7, false),

@@ -3,14 +3,10 @@ package org.signonce.client.gateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
@@ -19,7 +15,6 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
-import org.signonce.protocol.api.gateway.SettlementOutcomeV1;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -27,7 +22,6 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.transport.MethodSupport;
 
 /**
  * Calls gateways. It sends each list at once and neither retries nor chooses a gateway. A callback receives a request's
@@ -35,8 +29,6 @@ import org.signonce.runtime.transport.MethodSupport;
  */
 public final class GatewayClient {
     private final Environment environment;
-    /** A gateway has all of the methods 405 to 408 or none of them. */
-    private final MethodSupport version2Support;
 
     /** Receives the outcome of the request at {@code index}. */
     @FunctionalInterface
@@ -46,7 +38,6 @@ public final class GatewayClient {
 
     public GatewayClient(Environment environment) {
         this.environment = environment;
-        this.version2Support = new MethodSupport(environment);
     }
 
     /**
@@ -60,21 +51,14 @@ public final class GatewayClient {
     }
 
     /**
-     * Reverses taps. Repeat a request while its outcome {@link SettlementOutcome#isRetryable is retryable}. A gateway that
-     * has only version 1 methods ignores {@code awaitsFinality}.
+     * Reverses taps. Repeat a request while its outcome {@link SettlementOutcome#isRetryable is retryable}.
      */
     public void reverseTaps(
             Endpoint gateway,
             List<NamedReversal> reversals,
             Duration timeout,
             OutcomeCallback<SettlementOutcome> callback) {
-        callSettlementMethod(
-                gateway,
-                GatewayMethods.REVERSE_PAYMENTS,
-                reversals,
-                timeout,
-                (batch, onResult) -> reverseTapsWithVersion1(gateway, batch, timeout, onResult),
-                callback);
+        callSettlementMethod(gateway, GatewayMethods.REVERSE_PAYMENTS, reversals, timeout, callback);
     }
 
     /** Reverses payments whose payment IDs the caller has compared with those that it issued, and awaits finality. */
@@ -94,14 +78,7 @@ public final class GatewayClient {
             List<RefundRequest> requests,
             Duration timeout,
             OutcomeCallback<SettlementOutcome> callback) {
-        callSettlementMethod(
-                gateway,
-                GatewayMethods.REFUND_PAYMENTS,
-                requests,
-                timeout,
-                (batch, onResult) -> callVersion1(
-                        gateway, GatewayMethods.REFUND_PAYMENTS_V1, batch, RefundRequest::spend, timeout, onResult),
-                callback);
+        callSettlementMethod(gateway, GatewayMethods.REFUND_PAYMENTS, requests, timeout, callback);
     }
 
     public void getPaymentStatus(
@@ -109,30 +86,16 @@ public final class GatewayClient {
             List<StatusRequest> requests,
             Duration timeout,
             OutcomeCallback<SettlementOutcome> callback) {
-        callSettlementMethod(
-                gateway,
-                GatewayMethods.GET_PAYMENT_STATUS,
-                requests,
-                timeout,
-                (batch, onResult) -> callVersion1(
-                        gateway, GatewayMethods.GET_PAYMENT_STATUS_V1, batch, StatusRequest::spend, timeout, onResult),
-                callback);
+        callSettlementMethod(gateway, GatewayMethods.GET_PAYMENT_STATUS, requests, timeout, callback);
     }
 
-    /** Asks for the completion of voided spends. A gateway that lacks the method yields {@code UNAVAILABLE}. */
+    /** Asks for the completion of voided spends. */
     public void completeSpends(
             Endpoint gateway,
             List<CompletionRequest> requests,
             Duration timeout,
             OutcomeCallback<SettlementOutcome> callback) {
-        callSettlementMethod(
-                gateway,
-                GatewayMethods.COMPLETE_SPENDS,
-                requests,
-                timeout,
-                (_, onResult) -> environment.execute(() -> onResult.accept(
-                        new CallResult.Failure<>(ErrorCode.UNKNOWN_METHOD, "the gateway lacks complete_spends"))),
-                callback);
+        callSettlementMethod(gateway, GatewayMethods.COMPLETE_SPENDS, requests, timeout, callback);
     }
 
     /** Fetches the gateway's upper bound on ledger time, in milliseconds. */
@@ -204,67 +167,18 @@ public final class GatewayClient {
             Method<List<Q>, List<SettlementOutcome>> method,
             List<Q> requests,
             Duration timeout,
-            BiConsumer<List<Q>, Consumer<CallResult<List<SettlementOutcome>>>> fallback,
             OutcomeCallback<SettlementOutcome> callback) {
         splitIntoBatches(
                 requests,
                 callback,
-                (batch, batchCallback) -> version2Support.<List<SettlementOutcome>>call(
-                        gateway,
-                        onResult -> environment.getNetwork().call(gateway, method, batch, timeout, onResult),
-                        onResult -> fallback.accept(batch, onResult),
-                        result -> deliverSettlementOutcomes(result, batch.size(), batchCallback)));
-    }
-
-    /** Version 1 cannot name a tap, so a spend of another tap is refused here and never sent. */
-    private void reverseTapsWithVersion1(
-            Endpoint gateway,
-            List<NamedReversal> reversals,
-            Duration timeout,
-            Consumer<CallResult<List<SettlementOutcome>>> callback) {
-        List<ReversalRequest> matching = reversals.stream()
-                .filter(NamedReversal::matchesSpend)
-                .map(NamedReversal::request)
-                .toList();
-        Function<ReversalRequest, Spend> getSpend =
-                request -> request.signedSpend().spend();
-        callVersion1(
-                gateway,
-                GatewayMethods.REVERSE_PAYMENTS_V1,
-                matching,
-                getSpend,
-                timeout,
-                result -> callback.accept(result.map(outcomes -> {
-                    Iterator<SettlementOutcome> remaining = outcomes.iterator();
-                    return reversals.stream()
-                            .map(reversal -> reversal.matchesSpend()
-                                    ? remaining.next()
-                                    : SettlementOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID))
-                            .toList();
-                })));
-    }
-
-    private <Q> void callVersion1(
-            Endpoint gateway,
-            Method<List<Q>, List<SettlementOutcomeV1>> method,
-            List<Q> requests,
-            Function<Q, Spend> getSpend,
-            Duration timeout,
-            Consumer<CallResult<List<SettlementOutcome>>> callback) {
-        Function<List<SettlementOutcomeV1>, List<SettlementOutcome>> convert =
-                outcomes -> IntStream.range(0, requests.size())
-                        .mapToObj(index -> outcomes.get(index)
-                                .toOutcome(getSpend.apply(requests.get(index)).amount()))
-                        .toList();
-        environment
-                .getNetwork()
-                .call(
-                        gateway,
-                        method,
-                        requests,
-                        timeout,
-                        result -> callback.accept(
-                                checkOutcomeCount(result, requests.size()).map(convert)));
+                (batch, batchCallback) -> environment
+                        .getNetwork()
+                        .call(
+                                gateway,
+                                method,
+                                batch,
+                                timeout,
+                                result -> deliverSettlementOutcomes(result, batch.size(), batchCallback)));
     }
 
     private static void deliverSettlementOutcomes(

@@ -24,7 +24,6 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.transport.MethodSupport;
 
 /** Calls guarantors and caches the routing table of each operator. Use it only on the environment's event loop. */
 public final class GuarantorClient {
@@ -81,7 +80,7 @@ public final class GuarantorClient {
 
     /**
      * Like {@link #requestVotes}, for reversed payments, which {@code operator} also marks so that it refuses every later
-     * {@link #requestVotes} for them. An operator that does not know the method is asked for plain votes.
+     * {@link #requestVotes} for them.
      *
      * @param proofs the ledger's proofs, which must name every payment
      */
@@ -121,7 +120,7 @@ public final class GuarantorClient {
 
     /**
      * Returns what {@code operator} claims to have recorded within each range of {@code query}. Retries until {@code
-     * timeout}, but fails at once with {@code UNKNOWN_METHOD} if the operator serves only {@link #getOffsets}.
+     * timeout}.
      */
     public void getRecords(
             PublicKey operator, RecordQuery query, Duration timeout, Consumer<CallResult<List<RecordPage>>> callback) {
@@ -182,8 +181,7 @@ public final class GuarantorClient {
                 case CallResult.Failure<List<T>> failure -> {
                     router.refresh();
                     Duration delay = backoff.nextDelay();
-                    if (!MethodSupport.isUnknownMethod(failure)
-                            && environment.getMonotonicMillis() + delay.toMillis() < deadlineMillis) {
+                    if (environment.getMonotonicMillis() + delay.toMillis() < deadlineMillis) {
                         environment.schedule(delay, () -> sendQuery(router, query, deadlineMillis, backoff, callback));
                     } else {
                         callback.accept(result);

@@ -25,7 +25,6 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.transport.MethodSupport;
 
 /** One request for the votes of one operator: splits the payments by shard and follows redirects. */
 final class VoteCall {
@@ -114,10 +113,6 @@ final class VoteCall {
                             indexes.size(),
                             () -> buildRoot(request, response),
                             root -> handleResponse(request, response, root.orElse(null), indexes, attempt));
-                case CallResult.Failure<VoteResponse> failure
-                when MethodSupport.isUnknownMethod(failure)
-                        && encoded.method().equals(GuarantorMethods.MARK_REVERSED) ->
-                    call(endpoint, request, EncodedRequest.of(GuarantorMethods.VOTE, request), indexes, attempt);
                 case CallResult.Failure<VoteResponse> failure -> {
                     router.refresh();
                     boolean overloaded = failure.code() == ErrorCode.OVERLOADED;

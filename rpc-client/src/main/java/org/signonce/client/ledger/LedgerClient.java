@@ -197,12 +197,7 @@ public final class LedgerClient {
 
     /** Asks one partition; {@link MovementReader} merges the answers of all. */
     public void getMovements(int partition, MovementQuery query, Consumer<CallResult<MovementPage>> callback) {
-        caller.callOrFallBack(
-                partition,
-                LedgerMethods.GET_MOVEMENTS_V2,
-                query,
-                reply -> caller.call(partition, LedgerMethods.GET_MOVEMENTS, query, reply),
-                callback);
+        caller.call(partition, LedgerMethods.GET_MOVEMENTS, query, callback);
     }
 
     /** Fails with {@code NOT_FOUND} until the batch that creates the lock has ended. */
@@ -272,30 +267,15 @@ public final class LedgerClient {
 
     /** Asks one partition, whose copy of the policy is complete up to the last batch. */
     public void getPolicy(int partition, Consumer<CallResult<NetworkPolicy>> callback) {
-        caller.callOrFallBack(
-                partition,
-                LedgerMethods.GET_POLICY,
-                Empty.INSTANCE,
-                reply -> getRegistry(partition, result -> reply.accept(result.map(NetworkPolicy::fromRegistry))),
-                callback);
+        caller.call(partition, LedgerMethods.GET_POLICY, Empty.INSTANCE, callback);
     }
 
     public void getBondDetails(PublicKey operator, Consumer<CallResult<BondDetails>> callback) {
-        caller.callOrFallBack(
-                LedgerRouting.COORDINATOR_PARTITION,
-                LedgerMethods.GET_BOND_DETAILS,
-                operator,
-                reply -> getBond(operator, result -> reply.accept(result.map(BondDetails::fromStatus))),
-                callback);
+        caller.call(LedgerRouting.COORDINATOR_PARTITION, LedgerMethods.GET_BOND_DETAILS, operator, callback);
     }
 
     public void getAccountDetails(PublicKey account, Consumer<CallResult<AccountDetails>> callback) {
-        caller.callOrFallBack(
-                routing.getAccountPartition(account),
-                LedgerMethods.GET_ACCOUNT_DETAILS,
-                account,
-                reply -> getAccount(account, result -> reply.accept(result.map(AccountDetails::fromStatus))),
-                callback);
+        caller.call(routing.getAccountPartition(account), LedgerMethods.GET_ACCOUNT_DETAILS, account, callback);
     }
 
     public void getSpendDetails(Spend spend, Consumer<CallResult<SpendDetails>> callback) {
@@ -317,19 +297,16 @@ public final class LedgerClient {
                         IntStream.range(0, routing.getPartitionCount()).boxed().toList(),
                         _ -> 1,
                         1,
-                        (partition, _, onAnswered) -> caller.callOrFallBack(
+                        (partition, _, onAnswered) -> caller.call(
                                 partition,
                                 LedgerMethods.GET_CLAIM_TOTALS,
                                 payee,
-                                reply -> environment.execute(
-                                        () -> reply.accept(new CallResult.Success<>(ClaimTotals.ZERO))),
                                 result -> onAnswered.accept(result.map(List::of))),
                         result -> callback.accept(
                                 result.map(totals -> totals.stream().reduce(ClaimTotals.ZERO, ClaimTotals::add))))
                 .start(environment, Integer::intValue);
     }
 
-    /** Fails with {@code UNKNOWN_METHOD} at an earlier release, where only {@link #getAccount} shows a reversal key. */
     public void getReversalKeyAccounts(
             int partition, ReversalKeyQuery query, Consumer<CallResult<ReversalKeyPage>> callback) {
         caller.call(partition, LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, query, callback);

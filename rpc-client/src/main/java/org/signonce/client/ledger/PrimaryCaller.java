@@ -1,8 +1,6 @@
 package org.signonce.client.ledger;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -12,40 +10,19 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.transport.MethodSupport;
 
-/** Sends requests to the primaries of the ledger, with retries and with fallbacks for earlier releases. */
+/** Sends requests to the primaries of the ledger, with retries. */
 final class PrimaryCaller {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
     private final Environment environment;
     private final LedgerRouting routing;
     private final Duration retryTimeout;
-    private final Map<Integer, MethodSupport> supportByMethodId = new HashMap<>();
 
     PrimaryCaller(Environment environment, LedgerRouting routing, Duration retryTimeout) {
         this.environment = environment;
         this.routing = routing;
         this.retryTimeout = retryTimeout;
-    }
-
-    /** Calls {@code method}, or sends {@code fallback} if the partition runs a release that lacks it. */
-    <Q, R> void callOrFallBack(
-            int partition,
-            Method<Q, R> method,
-            Q request,
-            MethodSupport.Call<R> fallback,
-            Consumer<CallResult<R>> callback) {
-        getSupport(method)
-                .call(
-                        routing.getPrimary(partition),
-                        reply -> call(partition, method, request, reply),
-                        fallback,
-                        callback);
-    }
-
-    MethodSupport getSupport(Method<?, ?> method) {
-        return supportByMethodId.computeIfAbsent(method.id(), _ -> new MethodSupport(environment));
     }
 
     static <R> CallResult<R> requireValid(CallResult<R> result, Predicate<R> hasValidSignature) {

@@ -1,9 +1,7 @@
 package org.signonce.client.ledger;
 
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.NetworkParameters;
@@ -45,29 +43,15 @@ final class SpendQueries {
                         spends,
                         _ -> 1,
                         LedgerMethods.MAX_QUERY_ITEMS,
-                        (partition, chunk, onAnswered) -> caller.callOrFallBack(
-                                partition,
-                                LedgerMethods.GET_SPEND_DETAILS,
-                                chunk,
-                                reply -> convertStatuses(chunk, SpendDetails::fromStatus, reply),
-                                onAnswered),
+                        (partition, chunk, onAnswered) ->
+                                caller.call(partition, LedgerMethods.GET_SPEND_DETAILS, chunk, onAnswered),
                         callback)
                 .start(environment, routing::getSpendPartition);
     }
 
     void proveReversals(List<Spend> spends, Consumer<CallResult<List<ReversalStatus>>> callback) {
         new PartitionedCall<Spend, ReversalStatus>(
-                        spends,
-                        _ -> 1,
-                        LedgerMethods.MAX_PROVEN_SPENDS,
-                        (partition, chunk, onAnswered) -> caller.getSupport(LedgerMethods.PROVE_REVERSALS)
-                                .call(
-                                        routing.getPrimary(partition),
-                                        reply -> fetchReversalProofs(partition, chunk, reply),
-                                        reply -> convertStatuses(
-                                                chunk, (_, status) -> new ReversalStatus(status, null), reply),
-                                        onAnswered),
-                        callback)
+                        spends, _ -> 1, LedgerMethods.MAX_PROVEN_SPENDS, this::fetchReversalProofs, callback)
                 .start(environment, routing::getSpendPartition);
     }
 
@@ -94,15 +78,6 @@ final class SpendQueries {
                 result ->
                         callback.accept(PrimaryCaller.requireValid(result, signed -> signed.verify(parameters, spends))
                                 .map(signed -> signed.matchProofs(spends))));
-    }
-
-    private <R> void convertStatuses(
-            List<Spend> spends, BiFunction<Spend, SpendStatus, R> converter, Consumer<CallResult<List<R>>> callback) {
-        getSpendStatuses(
-                spends,
-                result -> callback.accept(result.map(statuses -> IntStream.range(0, spends.size())
-                        .mapToObj(index -> converter.apply(spends.get(index), statuses.get(index)))
-                        .toList())));
     }
 
     private static List<List<Certificate>> matchConflicts(List<Spend> spends, CertificateBundle bundle) {

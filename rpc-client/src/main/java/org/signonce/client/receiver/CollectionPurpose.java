@@ -14,7 +14,7 @@ public sealed interface CollectionPurpose {
      * To mark reversed spends and return their money. Every vote that the ledger honors counts. A final refusal waits for
      * a quorum of answers, and a retryable one for all answers, so that a quorum that can never form is recognized.
      *
-     * @param proofs name every spend of the batch; empty if the ledger gives none, which leaves the spends unmarked
+     * @param proofs name every spend of the batch
      */
     record Completion(List<ReversalProof> proofs) implements CollectionPurpose {}
 }

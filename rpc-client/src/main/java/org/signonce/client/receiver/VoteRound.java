@@ -152,10 +152,9 @@ final class VoteRound<T extends CertificateRequest> {
         PublicKey operator = committee.operators().get(member);
         Consumer<List<VoteOutcome>> callback = outcomes -> handleOutcomes(member, asked, outcomes, askedNanos);
         switch (purpose) {
-            case CollectionPurpose.Completion(List<ReversalProof> proofs)
-            when !proofs.isEmpty() ->
+            case CollectionPurpose.Completion(List<ReversalProof> proofs) ->
                 context.guarantors.markReversed(operator, payments, proofs, callTimeout, callback);
-            case CollectionPurpose.Completion _, CollectionPurpose.Acceptance _ ->
+            case CollectionPurpose.Acceptance _ ->
                 context.guarantors.requestVotes(operator, payments, callTimeout, callback);
         }
     }

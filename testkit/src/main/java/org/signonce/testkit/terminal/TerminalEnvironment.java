@@ -156,8 +156,7 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
 
     private static boolean isPaymentOrReversal(Method<?, ?> method) {
         return method.id() == GatewayMethods.SUBMIT_PAYMENTS.id()
-                || method.id() == GatewayMethods.REVERSE_PAYMENTS.id()
-                || method.id() == GatewayMethods.REVERSE_PAYMENTS_V1.id();
+                || method.id() == GatewayMethods.REVERSE_PAYMENTS.id();
     }
 
     private void runUnlessStopped(Runnable task) {

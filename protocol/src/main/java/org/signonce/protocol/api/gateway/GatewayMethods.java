@@ -17,37 +17,12 @@ public final class GatewayMethods {
     private static final Codec<List<SettlementOutcome>> SETTLEMENT_OUTCOMES =
             createBatchCodec(SettlementOutcome::readFrom);
 
-    private static final Codec<List<SettlementOutcomeV1>> SETTLEMENT_OUTCOMES_V1 =
-            createBatchCodec(SettlementOutcomeV1::readFrom);
-
     public static final Method<List<PaymentRequest>, List<PaymentOutcome>> SUBMIT_PAYMENTS = new Method<>(
             400,
             "gateway.submit_payments",
             Access.PUBLIC,
             createBatchCodec(PaymentRequest::readFrom),
             createBatchCodec(PaymentOutcome::readFrom));
-
-    /** Does not name the tap, so the caller must have compared each spend's payment ID with the one that it issued. */
-    public static final Method<List<ReversalRequest>, List<SettlementOutcomeV1>> REVERSE_PAYMENTS_V1 = new Method<>(
-            401,
-            "gateway.reverse_payments",
-            Access.PUBLIC,
-            createBatchCodec(ReversalRequest::readFrom),
-            SETTLEMENT_OUTCOMES_V1);
-
-    public static final Method<List<RefundRequest>, List<SettlementOutcomeV1>> REFUND_PAYMENTS_V1 = new Method<>(
-            402,
-            "gateway.refund_payments",
-            Access.PUBLIC,
-            createBatchCodec(RefundRequest::readFrom),
-            SETTLEMENT_OUTCOMES_V1);
-
-    public static final Method<List<StatusRequest>, List<SettlementOutcomeV1>> GET_PAYMENT_STATUS_V1 = new Method<>(
-            403,
-            "gateway.get_payment_status",
-            Access.PUBLIC,
-            createBatchCodec(StatusRequest::readFrom),
-            SETTLEMENT_OUTCOMES_V1);
 
     /** Returns the gateway's upper bound on ledger time in milliseconds, or fails with {@code UNAVAILABLE}. */
     public static final Method<Empty, Long> GET_TIME_BOUND = new Method<>(

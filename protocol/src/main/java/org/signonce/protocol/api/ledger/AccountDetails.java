@@ -14,10 +14,6 @@ import org.signonce.protocol.codec.Encodable;
  */
 public record AccountDetails(AccountStatus status, long reservedAmount, long nextReleaseHeight, long creditedHeight)
         implements Encodable {
-    /** Converts the answer of a ledger that reserves nothing. */
-    public static AccountDetails fromStatus(AccountStatus status) {
-        return new AccountDetails(status, 0, 0, 0);
-    }
 
     public static AccountDetails readFrom(ByteReader reader) {
         return new AccountDetails(

@@ -86,11 +86,6 @@ public record AccountMovement(
         return kind == Kind.PAYMENT ? ofPayment(spend) : ofClaimedPayment(spend, reader.readVarint());
     }
 
-    /** Returns the same change of the balance in a kind that {@link LedgerMethods#GET_MOVEMENTS} may emit. */
-    public AccountMovement toVersion1() {
-        return kind == Kind.CLAIMED_PAYMENT ? of(Kind.CLAIM_PAID, amount, reference) : this;
-    }
-
     /** Returns the change of the account's balance. */
     public long getSignedAmount() {
         return kind.isCredit ? amount : -amount;

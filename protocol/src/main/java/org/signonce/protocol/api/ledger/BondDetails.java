@@ -34,11 +34,6 @@ public record BondDetails(BondStatus status, long priorityClaimAmount, long rele
         payers = List.copyOf(payers);
     }
 
-    /** Converts the answer of a ledger that records no payers. */
-    public static BondDetails fromStatus(BondStatus status) {
-        return new BondDetails(status, 0, 0, List.of());
-    }
-
     public static BondDetails readFrom(ByteReader reader) {
         return new BondDetails(
                 BondStatus.readFrom(reader),

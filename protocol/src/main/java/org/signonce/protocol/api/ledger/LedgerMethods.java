@@ -104,10 +104,6 @@ public final class LedgerMethods {
     public static final Method<Long, List<Evidence>> POLL_EVIDENCE =
             define(322, "poll_evidence", NUMBER_CODEC, Evidence.CODEC.toListCodec("evidence count", MAX_QUERY_ITEMS));
 
-    /** Every partition holds a part of an account's movements. */
-    public static final Method<MovementQuery, MovementPage> GET_MOVEMENTS =
-            define(323, "get_movements", Codec.of(MovementQuery::readFrom), Codec.of(MovementPage::readFrom));
-
     /**
      * Returns, for each lock, coins that no certificate can spend any more: all coins of a lock that is not live, and
      * otherwise exactly the spent ones, or none while the ledger knows them only approximately.
@@ -134,8 +130,8 @@ public final class LedgerMethods {
             SPENDS,
             Codec.of(SpendDetails::readFrom).toListCodec("status count", MAX_QUERY_ITEMS));
 
-    /** Like {@link #GET_MOVEMENTS}, with the kind {@code CLAIMED_PAYMENT}. */
-    public static final Method<MovementQuery, MovementPage> GET_MOVEMENTS_V2 =
+    /** Every partition holds a part of an account's movements. */
+    public static final Method<MovementQuery, MovementPage> GET_MOVEMENTS =
             define(329, "get_movements_v2", Codec.of(MovementQuery::readFrom), Codec.of(MovementPage::readFrom));
 
     /** Takes a payee. Every partition holds the claims of its own spends. */

@@ -39,17 +39,6 @@ public record MovementPage(PublicKey account, long newestIndex, long netAmount, 
                 reader.readList("movement count", MovementQuery.MAX_LIMIT, input -> Entry.readFrom(input, account)));
     }
 
-    /** Returns the page as {@link LedgerMethods#GET_MOVEMENTS} emits it. */
-    public MovementPage toVersion1() {
-        return new MovementPage(
-                account,
-                newestIndex,
-                netAmount,
-                entries.stream()
-                        .map(entry -> new Entry(entry.height(), entry.movement().toVersion1()))
-                        .toList());
-    }
-
     @Override
     public void writeTo(ByteWriter writer) {
         writer.write(account).writeVarint(newestIndex).writeLong(netAmount).writeList(entries);

@@ -54,7 +54,7 @@ public record NetworkPolicy(
         committees = List.copyOf(committees);
     }
 
-    /** Returns the policy of a ledger that knows only rules version 1, which has no requirements. */
+    /** Returns the policy under rules version 1, which has no requirements. */
     public static NetworkPolicy fromRegistry(Registry registry) {
         List<CommitteeStatus> committees = registry.committees().stream()
                 .map(committee -> new CommitteeStatus(

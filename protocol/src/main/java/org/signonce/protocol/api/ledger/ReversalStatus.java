@@ -6,6 +6,6 @@ import org.signonce.protocol.api.guarantor.ReversalProof;
 /**
  * A spend's status with the proof of its reversal.
  *
- * @param proof null if the spend is not reversed, or if its partition runs a release that signs no proofs
+ * @param proof null if the spend is not reversed
  */
 public record ReversalStatus(SpendStatus status, @Nullable ReversalProof proof) {}

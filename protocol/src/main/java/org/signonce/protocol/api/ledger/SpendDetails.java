@@ -1,6 +1,5 @@
 package org.signonce.protocol.api.ledger;
 
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -47,19 +46,6 @@ public record SpendDetails(
         public void writeTo(ByteWriter writer) {
             writer.writeVarint(receivedAmount).writeVarint(inTransitAmount).writeVarint(owedAmount);
         }
-    }
-
-    /** Converts the answer of a ledger that does not track payment of refunds and claims, so both count as owed. */
-    public static SpendDetails fromStatus(Spend spend, SpendStatus status) {
-        var refunds = new Refunds(0, 0, status.refundedAmount());
-        long amount = spend.amount();
-        return switch (CertificateEffect.of(status.certificate())) {
-            case PAID -> new SpendDetails(status, amount, 0, 0, false, 0, refunds, 0);
-            case PARTLY_PAID ->
-                new SpendDetails(status, 0, 0, status.reversal() == null ? amount : 0, false, 0, refunds, 0);
-            case RETURNED -> new SpendDetails(status, 0, 0, 0, false, amount, refunds, 0);
-            case PARTLY_RETURNED, NONE -> new SpendDetails(status, 0, 0, 0, false, 0, refunds, 0);
-        };
     }
 
     public static SpendDetails readFrom(ByteReader reader) {

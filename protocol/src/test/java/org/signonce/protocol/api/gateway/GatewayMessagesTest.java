@@ -74,11 +74,6 @@ class GatewayMessagesTest {
                         new PaymentRequest(credential, payment, 280, 300, 1, true),
                         PaymentRequest.ofWallet(payment, 1)));
         assertRoundTrip(
-                GatewayMethods.REVERSE_PAYMENTS_V1.requestCodec(),
-                List.of(
-                        new ReversalRequest(credential, payment),
-                        new ReversalRequest(credential, payment.signedSpend(), List.of())));
-        assertRoundTrip(
                 GatewayMethods.REVERSE_PAYMENTS.requestCodec(),
                 List.of(new NamedReversal(new PaymentId(7, 8, 9), new ReversalRequest(credential, payment), true)));
         assertRoundTrip(
@@ -109,28 +104,6 @@ class GatewayMessagesTest {
                         SettlementOutcome.ofRefusal(RefusalCode.INSUFFICIENT_FUNDS),
                         new SettlementOutcome(State.REFUND_DUE, null, 100, 30, 70)),
                 "02 00 19 06 64 1e 46");
-    }
-
-    @Test
-    void version1OutcomesUseOnlyTheirOwnStatesAndCodesAndOmitWhatIsOwed() {
-        List<SettlementOutcome> outcomes = List.of(
-                SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED),
-                SettlementOutcome.ofState(State.UNKNOWN),
-                SettlementOutcome.ofState(State.RECEIVED),
-                new SettlementOutcome(State.CONFIRMED, null, 280, 100, 50),
-                SettlementOutcome.ofState(State.CLAIMED),
-                SettlementOutcome.ofState(State.VOIDED),
-                SettlementOutcome.ofState(State.REFUND_DUE),
-                SettlementOutcome.ofState(State.REFUNDED),
-                SettlementOutcome.ofState(State.REFUND_OWED));
-        assertBytes(
-                GatewayMethods.GET_PAYMENT_STATUS_V1.responseCodec(),
-                outcomes.stream().map(SettlementOutcomeV1::fromOutcome).toList(),
-                "09 00 13 01 00 02 00 03 64 04 00 05 00 06 00 07 00 06 00");
-        assertThat(RefusalCode.values()).allSatisfy(code -> {
-            assertThat(code.toVersion1().getId()).isLessThanOrEqualTo(24);
-            assertThat(code.toVersion1().isRetryable()).isEqualTo(code.isRetryable());
-        });
     }
 
     private <T> void assertBytes(Codec<T> codec, T value, String expectedHex) {
