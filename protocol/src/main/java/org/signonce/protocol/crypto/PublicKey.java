@@ -1,5 +1,6 @@
 package org.signonce.protocol.crypto;
 
+import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.signonce.ed25519.PointEncodings;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -33,9 +34,59 @@ public record PublicKey(Hash point) implements Encodable, Comparable<PublicKey> 
         return new PublicKey(Hash.readFrom(reader));
     }
 
-    /** Parses the 64 hexadecimal digits of the point. */
+    /**
+     * Parses the 64 hexadecimal digits of a {@linkplain #requireValidPoint valid point}. Mixed case must be the checksum of
+     * {@link #toChecksummedHex}. For a key that a person has entered, use {@link #fromChecksummedHex}.
+     */
     public static PublicKey fromHex(String hex) {
-        return new PublicKey(Hash.fromBytes(Hex.parse("public key", hex, Hash.BYTES), 0));
+        PublicKey key = new PublicKey(Hash.fromBytes(Hex.parse("public key", hex, Hash.BYTES), 0));
+        boolean hasMixedCase =
+                hex.chars().anyMatch(Character::isUpperCase) && hex.chars().anyMatch(Character::isLowerCase);
+        if (hasMixedCase && !hex.equals(key.toChecksummedHex())) {
+            throw new IllegalArgumentException(
+                    "public key %s does not match its checksum; check each digit and its case".formatted(hex));
+        }
+        key.requireValidPoint();
+        return key;
+    }
+
+    /** Parses the result of {@link #toChecksummedHex}, and no other form. */
+    public static PublicKey fromChecksummedHex(String hex) {
+        PublicKey key = fromHex(hex);
+        if (!hex.equals(key.toChecksummedHex())) {
+            throw new IllegalArgumentException(
+                    "public key %s has no checksum; expected its mixed-case form".formatted(hex));
+        }
+        return key;
+    }
+
+    /**
+     * Returns the form for people to copy. Letter {@code i} is in upper case if bit {@code i} of the SHA-256 of the point is
+     * set, from the highest bit of the first byte.
+     */
+    public String toChecksummedHex() {
+        byte[] digest = new byte[Hash.BYTES];
+        SHA256Digest sha256 = new SHA256Digest();
+        sha256.update(point.encode(), 0, Hash.BYTES);
+        sha256.doFinal(digest, 0);
+        char[] digits = toString().toCharArray();
+        for (int index = 0; index < digits.length; index++) {
+            if ((digest[index / 8] & (0x80 >> (index % 8))) != 0) {
+                digits[index] = Character.toUpperCase(digits[index]);
+            }
+        }
+        return new String(digits);
+    }
+
+    /**
+     * Throws {@link IllegalArgumentException} unless the point is on the curve and has prime order, as that of every generated
+     * key does. It costs about one verification, so decoders omit it.
+     */
+    public void requireValidPoint() {
+        if (!org.bouncycastle.math.ec.rfc8032.Ed25519.validatePublicKeyFull(point.encode(), 0)) {
+            throw new IllegalArgumentException(
+                    "public key %s is not a curve point of prime order; check each digit".formatted(this));
+        }
     }
 
     /** Verifies one signature. Use {@link SignatureBatch} for several. */

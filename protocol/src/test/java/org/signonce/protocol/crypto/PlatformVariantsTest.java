@@ -54,7 +54,7 @@ class PlatformVariantsTest {
         for (String line : Files.readAllLines(Path.of("../docs/protocol/signature-vectors.txt"))) {
             String[] fields = line.split(" ", -1);
             var entry = new SignedDigest(
-                    PublicKey.fromHex(fields[1]),
+                    new PublicKey(Hash.fromHex(fields[1])),
                     Hash.fromHex(fields[2]),
                     Signature.fromBytes(HexFormat.of().parseHex(fields[3])));
             boolean expected = fields[4].equals("valid");

@@ -37,7 +37,8 @@ public record GatewayCredential(PublicKey merchant, long terminalId, Hash token)
             throw new IllegalArgumentException("apiKey must have the form so1_MERCHANT_TERMINAL_TOKEN");
         }
         long terminalId = fields[2].equals(ALL_TERMINALS_TEXT) ? ALL_TERMINALS : Long.parseUnsignedLong(fields[2]);
-        return new GatewayCredential(PublicKey.fromHex(fields[1]), terminalId, Hash.fromHex(fields[3]));
+        // The token authenticates the merchant, so each HTTP request is spared the check of its curve point.
+        return new GatewayCredential(new PublicKey(Hash.fromHex(fields[1])), terminalId, Hash.fromHex(fields[3]));
     }
 
     /** Returns the text form, which contains the secret token. */
