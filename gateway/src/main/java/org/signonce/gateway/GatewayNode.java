@@ -233,11 +233,7 @@ public final class GatewayNode implements Node {
         }
         if (components != null) {
             status.put("registered_merchants", components.merchants.countRegisteredMerchants());
-            status.put(
-                    "min_quorum_overlap",
-                    Math.max(
-                            config.minQuorumOverlap(),
-                            components.receiver.getRegistry().getMinQuorumOverlap()));
+            status.put("min_quorum_overlap", config.minQuorumOverlap());
             status.put("payments_in_flight", components.admission.getInFlightCount());
             status.put("congested", components.admission.isCongested());
             status.put("outbox_writable", components.certificates.isWritable());

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
-import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -89,7 +88,7 @@ class AcceptedRetryTest {
         Payment second = payer.signAgain(payment);
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
         assertThat(submitCertificate(second)).isEqualTo(Outcome.SETTLED);
-        applyCause(Cause.RAISED_FLOOR);
+        applyCause(Cause.CONVICTIONS);
 
         assertThat(submitAt(0, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
     }
@@ -139,11 +138,7 @@ class AcceptedRetryTest {
                                 fixture.keys.certify(first, 0, 1, 2),
                                 fixture.keys.certify(payer.signConflict(first), 0, 1, 2)));
             }
-            case RAISED_FLOOR -> {
-                Committee wide = new Committee(1, fixture.keys.committee.operators(), 4);
-                fixture.submitOperation(new Operation.RegisterCommittee(wide), fixture.keys.issuerKey);
-                fixture.submitOperation(new Operation.SetMinQuorumOverlap(3), fixture.keys.issuerKey);
-            }
+            case RAISED_FLOOR -> fixture.reconfigureGateways(Map.of("min_quorum_overlap", 3));
             case REPLACED_REVERSAL_KEY ->
                 fixture.submitOperation(
                         new Operation.RegisterReversalKey(

@@ -81,7 +81,7 @@ final class GatewayFixture {
     /** Applies from the next {@link #startLedger}. */
     LedgerConfig ledgerConfig = LedgerConfig.createDefault();
 
-    private final GatewayConfig config;
+    private GatewayConfig config;
 
     /** A lock, and the offset of its next payment. */
     final class Payer {
@@ -244,6 +244,16 @@ final class GatewayFixture {
             replaceGatewayDisk(index);
         }
         startGateway(index);
+    }
+
+    /** Restarts every gateway with these keys of its configuration changed. */
+    void reconfigureGateways(Map<String, Object> configOverrides) {
+        config =
+                Json.applyOverrides("test", config, Json.getMapper().valueToTree(configOverrides), GatewayConfig.class);
+        for (int index = 0; index < gateways.length; index++) {
+            restartGateway(index, false);
+        }
+        awaitReady();
     }
 
     /** Gives a stopped gateway a new, initialized disk. */

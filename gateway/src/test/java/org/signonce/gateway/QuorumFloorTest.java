@@ -3,11 +3,10 @@ package org.signonce.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
@@ -23,21 +22,28 @@ import org.signonce.protocol.api.ledger.Outcome;
 
 /** The floors on 2k - n and the merchant's demand for extra votes. The committee is 3-of-5. */
 class QuorumFloorTest {
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void committeeBelowAFloorPaysOnlyItsOwner(boolean isNetworkFloor) {
-        GatewayFixture fixture = new GatewayFixture(111, isNetworkFloor ? Map.of() : Map.of("min_quorum_overlap", 3));
+    @Test
+    void existingLockPaysAfterEveryChangeOfTheNetworkPolicy() {
+        GatewayFixture fixture = new GatewayFixture(111);
+        Payer payer = fixture.createPayer();
+        for (Operation operation : List.of(
+                new Operation.RegisterCommittee(new Committee(1, fixture.keys.committee.operators(), 4)),
+                new Operation.SetMinBond(1_000_000_000),
+                new Operation.SetMinQuorumOverlap(3),
+                new Operation.RetireCommittee(0))) {
+            fixture.submitOperation(operation, fixture.keys.issuerKey);
+            fixture.runBatches(2);
+            assertThat(fixture.submitPayment(payer.signPayment()))
+                    .as("after %s", operation)
+                    .isEqualTo(PaymentOutcome.ACCEPTED);
+        }
+    }
+
+    @Test
+    void committeeBelowTheAcquirersFloorPaysOnlyItsOwner() {
+        GatewayFixture fixture = new GatewayFixture(111, Map.of("min_quorum_overlap", 3));
         Payer payer = fixture.createPayer();
         Payment payment = payer.signPayment();
-        if (isNetworkFloor) {
-            Committee wide = new Committee(1, fixture.keys.committee.operators(), 4);
-            fixture.submitOperation(new Operation.RegisterCommittee(wide), fixture.keys.issuerKey);
-            fixture.submitOperation(new Operation.SetMinQuorumOverlap(3), fixture.keys.issuerKey);
-            fixture.runBatches(2);
-            fixture.stopLedger();
-            fixture.restartGateway(0, true);
-            fixture.awaitReady();
-        }
 
         assertThat(fixture.submitPayment(payment).refusal()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
         assertThat(fixture.countRequestedVotes()).isZero();
@@ -45,10 +51,6 @@ class QuorumFloorTest {
         Payment toOwner = payer.signPayment(new Payee.Account(payer.key.getPublicKey()));
         assertThat(fixture.submitPayment(0, PaymentRequest.ofWallet(toOwner, 300)))
                 .isEqualTo(PaymentOutcome.ACCEPTED);
-        if (isNetworkFloor) {
-            fixture.startLedger();
-            fixture.runBatches(2);
-        }
         fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
         fixture.runBatches(3);
         assertThat(fixture.getBalance(payer.key)).isEqualTo(2 * PRICE);

@@ -13,14 +13,8 @@ import org.signonce.protocol.crypto.PublicKey;
  *
  * @param isSynchronized whether the gateway has been synchronized with this disk, so that the state lacks nothing that it
  *     had stored earlier
- * @param minQuorumOverlap the network's floor on 2k - n
  */
-record GroupState(
-        int memberIndex,
-        boolean isSynchronized,
-        Registry registry,
-        int minQuorumOverlap,
-        List<MerchantRecord> merchants)
+record GroupState(int memberIndex, boolean isSynchronized, Registry registry, List<MerchantRecord> merchants)
         implements Encodable {
     static final Codec<GroupState> CODEC = Codec.of(GroupState::readFrom);
 
@@ -28,6 +22,9 @@ record GroupState(
     static final int MAX_MERCHANTS = 120_000;
 
     private static final int VERSION = 1;
+
+    /** The format has a field for a floor on 2k - n, which is ignored. Every committee meets this value. */
+    private static final int LOWEST_FLOOR = 1;
 
     /**
      * @param changeCount how often the merchant was seen to register or replace the acquirer's reversal key. It is odd
@@ -46,17 +43,20 @@ record GroupState(
 
     static GroupState readFrom(ByteReader reader) {
         reader.expectVersion("gateway group state", VERSION);
+        int memberIndex = reader.readBoundedInt("member index", Integer.MAX_VALUE);
+        boolean isSynchronized = reader.readBoolean();
+        Registry registry = Registry.readFrom(reader);
+        int _ = reader.readBoundedInt("quorum overlap", Integer.MAX_VALUE);
         return new GroupState(
-                reader.readBoundedInt("member index", Integer.MAX_VALUE),
-                reader.readBoolean(),
-                Registry.readFrom(reader),
-                reader.readBoundedInt("quorum overlap", Integer.MAX_VALUE),
+                memberIndex,
+                isSynchronized,
+                registry,
                 reader.readList("merchant count", MAX_MERCHANTS, MerchantRecord::readFrom));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeByte(VERSION).writeVarint(memberIndex).writeBoolean(isSynchronized);
-        writer.write(registry).writeVarint(minQuorumOverlap).writeList(merchants);
+        writer.write(registry).writeVarint(LOWEST_FLOOR).writeList(merchants);
     }
 }

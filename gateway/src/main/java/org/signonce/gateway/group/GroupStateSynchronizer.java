@@ -13,7 +13,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
- * Stores the convictions, committees, floor and merchants that this gateway knows, and exchanges them with its peers at
+ * Stores the convictions, committees and merchants that this gateway knows, and exchanges them with its peers at
  * its start and after every change. See journal/group-state.md.
  *
  * <p>A gateway is <em>synchronized</em> once every peer has answered or failed to, at least one has answered, and
@@ -109,17 +109,13 @@ public final class GroupStateSynchronizer {
     private GroupState getState() {
         if (cachedState == null) {
             cachedState = new GroupState(
-                    membership.ownIndex(),
-                    isDiskSynchronized,
-                    registry.exportRegistry(),
-                    registry.getMinQuorumOverlap(),
-                    merchants.exportRecords());
+                    membership.ownIndex(), isDiskSynchronized, registry.exportRegistry(), merchants.exportRecords());
         }
         return cachedState;
     }
 
     private void mergeState(GroupState state) {
-        registry.mergeRegistry(state.registry(), state.minQuorumOverlap());
+        registry.mergeRegistry(state.registry());
         merchants.mergeRecords(state.merchants());
     }
 

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
-import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
@@ -22,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The committees, convicted operators and floor on 2k - n that a receiver knows: those of genesis, and what the ledger and
+ * The committees and convicted operators that a receiver knows: those of genesis, and what the ledger and
  * the watchtowers add. Each of them only grows, so copies merge in any order.
  */
 public final class CommitteeRegistry {
@@ -38,7 +37,6 @@ public final class CommitteeRegistry {
     private final Map<PublicKey, OperatorRecord> joinedOperatorsByKey = new TreeMap<>();
     private final Map<PublicKey, Evidence> evidenceByOperator = new TreeMap<>();
     private Runnable changeListener = () -> {};
-    private int minQuorumOverlap = 1;
     private int partition;
     private boolean isCurrent;
     private boolean hasLedgerAnswered;
@@ -67,11 +65,6 @@ public final class CommitteeRegistry {
     /** Returns whether any poll of the ledger has succeeded. */
     public boolean hasLedgerAnswered() {
         return hasLedgerAnswered;
-    }
-
-    /** Returns the network's floor on 2k - n. */
-    public int getMinQuorumOverlap() {
-        return minQuorumOverlap;
     }
 
     /** {@code listener} runs when the registry has grown, and after the ledger's first answer. */
@@ -118,19 +111,11 @@ public final class CommitteeRegistry {
         // Several polls fit between a committee's registration and the confirmation of its first lock.
         long intervalMillis = Math.clamp(
                 directory.parameters().batchIntervalMillis() / 4, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
-        Consumer<Boolean> onPolled = isAnswered -> finishPoll(isAnswered, intervalMillis);
         ledger.getRegistry(partition, result -> {
             if (result instanceof CallResult.Success<Registry>(Registry registry)) {
-                mergeRegistry(registry, minQuorumOverlap);
-                ledger.getPolicy(partition, policyResult -> {
-                    if (policyResult instanceof CallResult.Success<NetworkPolicy>(NetworkPolicy policy)) {
-                        mergeRegistry(registry, policy.minQuorumOverlap());
-                    }
-                    onPolled.accept(policyResult instanceof CallResult.Success);
-                });
-            } else {
-                onPolled.accept(false);
+                mergeRegistry(registry);
             }
+            finishPoll(result instanceof CallResult.Success, intervalMillis);
         });
     }
 
@@ -147,10 +132,9 @@ public final class CommitteeRegistry {
                 Duration.ofMillis(isAnswered ? intervalMillis : MIN_POLL_INTERVAL_MILLIS), this::startPolling);
     }
 
-    /** Adds the content of a trusted copy of the registry, and raises the floor on 2k - n to {@code floor}. */
-    public void mergeRegistry(Registry registry, int floor) {
-        boolean isChanged = floor > minQuorumOverlap;
-        minQuorumOverlap = Math.max(minQuorumOverlap, floor);
+    /** Adds the content of a trusted copy of the registry. */
+    public void mergeRegistry(Registry registry) {
+        boolean isChanged = false;
         for (OperatorRecord operator : registry.joinedOperators()) {
             if (joinedOperatorsByKey.putIfAbsent(operator.key(), operator) == null) {
                 isChanged = true;

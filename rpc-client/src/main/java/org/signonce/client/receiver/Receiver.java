@@ -138,16 +138,15 @@ public final class Receiver {
     }
 
     /**
-     * Checks that the committee of {@code spend} meets the floors on 2k - n. A spend to its owner is exempt, so that funds
-     * can leave a weak committee.
+     * Checks that the committee of {@code spend} meets this receiver's floor on 2k - n. A spend to its owner is exempt, so
+     * that funds can leave a weak committee. The network's floor applies only to new locks, and the ledger enforces it.
      *
      * <p>Convictions do not lower 2k - n: a certificate of k unconvicted members shares that many with any other.
      */
     public Validation checkFloors(Spend spend) {
         Committee committee = registry.findCommittee(spend.committeeId());
-        int floor = Math.max(minQuorumOverlap, registry.getMinQuorumOverlap());
         return Validation.require(
-                (committee != null && committee.getQuorumOverlap() >= floor)
+                (committee != null && committee.getQuorumOverlap() >= minQuorumOverlap)
                         || spend.payee().key().equals(spend.owner()),
                 RefusalCode.INSUFFICIENT_VOTES);
     }
@@ -180,7 +179,7 @@ public final class Receiver {
     }
 
     /**
-     * Checks one payment against {@code terms}, the floors on 2k - n and the time rule, and collects its certificate.
+     * Checks one payment against {@code terms}, the floor on 2k - n and the time rule, and collects its certificate.
      *
      * @param backlogAgeMillis as for {@link #createTimeCheck}
      */

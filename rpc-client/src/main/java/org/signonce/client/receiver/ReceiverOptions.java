@@ -12,7 +12,7 @@ import org.signonce.runtime.rpc.Endpoint;
  * @param minHedgeDelayMillis the least wait for that quorum before the other operators are asked
  * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
  * @param trustedGateways gateways of the same acquirer, whose time bound is used while the ledger is unreachable
- * @param minQuorumOverlap the receiver's own floor on a committee's 2k - n; the network's applies if it is higher
+ * @param minQuorumOverlap the receiver's own floor on a committee's 2k - n
  */
 public record ReceiverOptions(
         boolean askAllGuarantors,
@@ -29,7 +29,7 @@ public record ReceiverOptions(
         trustedGateways = List.copyOf(trustedGateways);
     }
 
-    /** Creates options under which only the network's floor on 2k - n applies. */
+    /** Creates options without a floor on 2k - n. */
     public ReceiverOptions(
             boolean askAllGuarantors,
             int minHedgeDelayMillis,
