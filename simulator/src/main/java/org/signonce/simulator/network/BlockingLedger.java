@@ -49,7 +49,7 @@ public final class BlockingLedger {
     }
 
     /** Returns the ledger's decision, which may be a refusal. */
-    Decision tryOperation(Operation operation, SigningKey signer) {
+    public Decision tryOperation(Operation operation, SigningKey signer) {
         return awaitResult(callback -> ledger.submitOperation(ledger.signOperation(operation, signer), callback));
     }
 

@@ -10,10 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.client.watchtower.WatchtowerClient;
@@ -24,11 +25,9 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.VoteTree;
-import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.watchtower.FeedCursor;
 import org.signonce.protocol.api.watchtower.FeedPage;
 import org.signonce.protocol.api.watchtower.FeedQuery;
-import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
@@ -52,9 +51,10 @@ class StoredDataTest {
     /** What the writer of an archive knew. The last payment failed, and its reversal is only on the terminal's disk. */
     record Facts(long elapsedNanos, long batchHeight, Hash batchHash, List<String> payments) {}
 
-    @Test
-    void opensTheDataOfFormatVersion1() throws IOException {
-        checkArchive(Path.of("src/test/resources/stored-data-1.zip"));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void opensTheDataOfEachRelease(int release) throws IOException {
+        checkArchive(Path.of("src/test/resources/stored-data-%d.zip".formatted(release)));
     }
 
     @Test
@@ -72,12 +72,7 @@ class StoredDataTest {
         network.servers.start();
         network.openClients();
         var ledger = new BlockingLedger(network.testbed);
-        var reversalKey = network.testbed.acquirerSecrets.reversalKey().getPublicKey();
-        ledger.submitOperation(new Operation.RegisterReversalKey(reversalKey), network.merchantKey);
-        ledger.issueFunds(network.ownerKey.getPublicKey(), LOCK_AMOUNT);
-        network.await(network.wallet.fund(LOCK_AMOUNT));
-        network.simulation.runFor(Duration.ofSeconds(3));
-        network.await(network.wallet.refresh());
+        network.registerMerchantAndFundWallet(ledger, LOCK_AMOUNT);
 
         List<Payment> payments = new ArrayList<>();
         sellAccepted(network, SETTLED_COUNT, payments);
@@ -91,7 +86,7 @@ class StoredDataTest {
         assertThat(failed.result().isAccepted()).isFalse();
         payments.add(failed.payment());
 
-        var watchtowers = new WatchtowerClient(bootClient(network), network.testbed.directory);
+        var watchtowers = new WatchtowerClient(network.bootClient(), network.testbed.directory);
         Evidence evidence = createEvidence(network, payments.getFirst());
         for (Endpoint watchtower : watchtowers.listWatchtowers()) {
             network.simulation
@@ -101,9 +96,8 @@ class StoredDataTest {
         network.simulation.runFor(Duration.ofSeconds(1));
 
         network.save(directory);
-        List<String> encodedPayments = payments.stream()
-                .map(payment -> HexFormat.of().formatHex(payment.encode()))
-                .toList();
+        List<String> encodedPayments =
+                payments.stream().map(StoredNetwork::formatPayment).toList();
         var facts = new Facts(network.simulation.getNowNanos(), height, batchHash, encodedPayments);
         Files.writeString(directory.resolve("facts.json"), Json.format(facts));
         Files.writeString(directory.resolve("network.json"), Json.format(network.testbed.directory));
@@ -117,11 +111,8 @@ class StoredDataTest {
             facts = Json.read(files.getPath("facts.json"), Facts.class);
             network.load(files.getPath("/"));
         }
-        List<Payment> payments = facts.payments().stream()
-                .map(hex -> new ByteReader(
-                                network.testbed.networkId, HexFormat.of().parseHex(hex))
-                        .readFully(Payment::readFrom))
-                .toList();
+        List<Payment> payments =
+                facts.payments().stream().map(network::parsePayment).toList();
         List<Payment> accepted = payments.subList(0, payments.size() - 1);
         network.simulation.runFor(Duration.ofNanos(facts.elapsedNanos()));
 
@@ -129,7 +120,7 @@ class StoredDataTest {
         assertThat(network.wallet.getBalance().spendable()).isEqualTo(LOCK_AMOUNT - payments.size() * PRICE);
         assertThat(network.terminal.getPendingReversalCount()).isEqualTo(1);
         network.servers.start();
-        Environment client = bootClient(network);
+        Environment client = network.bootClient();
         checkEvidence(network, client, createEvidence(network, payments.getFirst()));
         network.simulation.runFor(TIMEOUT);
 
@@ -200,9 +191,5 @@ class StoredDataTest {
 
     private static Hash getBatchHash(StoredNetwork network, BlockingLedger ledger, long height) {
         return ledger.getBatch(0, height).header().header().computeHash(network.testbed.networkId);
-    }
-
-    private static Environment bootClient(StoredNetwork network) {
-        return network.simulation.addClientMachine("client").boot();
     }
 }

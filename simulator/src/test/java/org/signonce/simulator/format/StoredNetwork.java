@@ -5,10 +5,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
@@ -18,7 +20,10 @@ import org.signonce.client.wallet.WalletConfig;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -34,6 +39,7 @@ import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.runtime.storage.DiskFile;
+import org.signonce.simulator.network.BlockingLedger;
 import org.signonce.simulator.network.Host;
 import org.signonce.simulator.network.NetworkScenario;
 import org.signonce.simulator.network.Servers;
@@ -69,6 +75,7 @@ final class StoredNetwork {
     private final SimulatedMachine terminalMachine = simulation.addClientMachine("terminal");
     private final GatewayCredential credential = new TokenAuthority(testbed.acquirerSecrets.tokenSecret())
             .issueTerminalCredential(merchantKey.getPublicKey(), 1);
+    private int clientCount;
 
     void openClients() {
         wallet = WalletAgent.open(
@@ -89,6 +96,43 @@ final class StoredNetwork {
         Payment payment = await(wallet.pay(tap.getInvoice()));
         return new Sale(
                 payment, simulation.await(callback -> terminal.submit(tap, payment, Duration.ofSeconds(2), callback)));
+    }
+
+    void registerMerchantAndFundWallet(BlockingLedger ledger, long amount) {
+        var reversalKey = testbed.acquirerSecrets.reversalKey().getPublicKey();
+        ledger.submitOperation(new Operation.RegisterReversalKey(reversalKey), merchantKey);
+        ledger.issueFunds(ownerKey.getPublicKey(), amount);
+        await(wallet.fund(amount));
+        simulation.runFor(Duration.ofSeconds(3));
+        await(wallet.refresh());
+    }
+
+    /** Returns the payment of a tap that is never submitted. */
+    Payment signPayment(long amount) {
+        return await(wallet.pay(terminal.beginTap(credential, amount).getInvoice()));
+    }
+
+    SettlementOutcome reverseFinally(Payment payment) {
+        Endpoint gateway =
+                testbed.directory.gatewayGroups().getFirst().members().getFirst();
+        var client = new GatewayClient(bootClient());
+        return simulation.await(callback -> client.reversePayments(
+                gateway,
+                List.of(new ReversalRequest(credential, payment)),
+                TIMEOUT,
+                (_, outcome) -> callback.accept(outcome)));
+    }
+
+    Environment bootClient() {
+        return simulation.addClientMachine("client-" + clientCount++).boot();
+    }
+
+    static String formatPayment(Payment payment) {
+        return HexFormat.of().formatHex(payment.encode());
+    }
+
+    Payment parsePayment(String hex) {
+        return new ByteReader(testbed.networkId, HexFormat.of().parseHex(hex)).readFully(Payment::readFrom);
     }
 
     <T> T await(CompletableFuture<T> future) {

@@ -15,8 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
+import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Encodable;
@@ -35,15 +38,14 @@ import org.signonce.simulator.network.NetworkSimulation;
  * that are in no snapshot to {@code target}. Never change a released snapshot.
  */
 class WireFormatTest {
-    private static final List<Path> SNAPSHOTS =
-            List.of(Path.of("src/test/resources/wire-format-1.txt"), Path.of("src/test/resources/wire-format-2.txt"));
     private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
     private static final int FIRST_TEST_METHOD_ID = 900;
     private static final int RECORDED_SEED_COUNT = 6;
     private static final int MAX_SAMPLE_BYTES = 8000;
     private static final int PREFERRED_SAMPLE_BYTES = 1000;
 
-    private final Map<Integer, Method<?, ?>> methodsById = DecoderCatalog.findMethods().stream()
+    private final Map<Integer, Method<?, ?>> methodsById = Stream.concat(
+                    DecoderCatalog.findMethods().stream(), findOutboxMethods())
             .filter(method -> method.id() < FIRST_TEST_METHOD_ID)
             .collect(Collectors.toMap(Method::id, method -> method));
 
@@ -56,8 +58,10 @@ class WireFormatTest {
     @Test
     void keepsTheEncodingOfEveryMethod() throws Exception {
         List<String> lines = new ArrayList<>();
-        for (Path snapshot : SNAPSHOTS) {
-            lines.addAll(Files.readAllLines(snapshot));
+        try (var snapshots = Files.newDirectoryStream(Path.of("src/test/resources"), "wire-format-*.txt")) {
+            for (Path snapshot : snapshots) {
+                lines.addAll(Files.readAllLines(snapshot));
+            }
         }
         Map<Integer, Method<?, ?>> unpinnedMethods = new TreeMap<>(methodsById);
         lines.forEach(line -> unpinnedMethods.remove(Integer.valueOf(line.substring(0, line.indexOf(' ')))));
@@ -74,6 +78,14 @@ class WireFormatTest {
             Sample sample = fields.length == 3 ? null : new Sample(parseMessage(fields[3]), parseMessage(fields[4]));
             assertThat(formatLine(method, sample)).isEqualTo(line);
         }
+    }
+
+    /** These methods are not constants, so the catalog omits them. */
+    private static Stream<Method<?, ?>> findOutboxMethods() {
+        return Arrays.stream(OutboxKind.class.getDeclaredMethods())
+                .filter(factory -> factory.getReturnType() == Method.class && factory.getParameterCount() == 0)
+                .flatMap(factory -> Arrays.stream(OutboxKind.values())
+                        .map(kind -> (Method<?, ?>) ReflectionSupport.invokeMethod(factory, kind)));
     }
 
     private static void recordSnapshot(Collection<Method<?, ?>> methods)

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.protocol.crypto.Hash;
@@ -38,9 +40,10 @@ class StoredShardMapTest {
     @TempDir
     Path directory;
 
-    @Test
-    void opensTheDataOfFormatVersion1() throws Exception {
-        checkArchive(Path.of("src/test/resources/stored-shard-map-1.zip"));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void opensTheDataOfEachRelease(int release) throws Exception {
+        checkArchive(Path.of("src/test/resources/stored-shard-map-%d.zip".formatted(release)));
     }
 
     @Test
