@@ -9,12 +9,7 @@ const MARKUP = '<img src="x" onerror="document.title=1">';
 const [consoleUrl = "", spendId = "", screenshotFile = ""] = process.argv.slice(2);
 
 function findChromium() {
-  const command = "command -v chromium || command -v chromium-browser || command -v google-chrome";
-  try {
-    return execFileSync("sh", ["-c", command], { encoding: "utf8" }).trim();
-  } catch {
-    throw new Error("chromium is not on PATH; install it, for example with 'apt install chromium'");
-  }
+  return execFileSync(`${import.meta.dirname}/../../scripts/test-prerequisites`, ["chromium"], { encoding: "utf8" }).trim();
 }
 
 const browser = await chromium.launch({ executablePath: findChromium(), args: ["--disable-gpu", "--disable-quic"] });
