@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.signonce</groupId>
     <artifactId>signonce-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>signonce-cluster</artifactId>
   <description>Node processes, configuration generation and the local cluster launcher.</description>
@@ -39,4 +39,15 @@
       <version>1.6.30</version>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/resources-filtered</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

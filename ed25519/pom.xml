@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.signonce</groupId>
     <artifactId>signonce-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>signonce-ed25519</artifactId>
   <description>The field, scalar and curve arithmetic of batch signature verification. It handles no secret key.</description>

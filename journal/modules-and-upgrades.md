@@ -11,7 +11,7 @@ Nothing tested a mix of releases, although 60 operators cannot upgrade at once.
 |---|---|
 | A version or feature list in a handshake | Not built. Released nodes have no handshake, so its absence would be the signal anyway, and a reconnect to a rolled-back node must repeat it |
 | New optional fields in existing messages | Impossible: released decoders reject trailing bytes, unknown enum values and unknown keys of `network.json` |
-| New methods, and a fallback on `UNKNOWN_METHOD` | Chosen. The released transport already answers that without running a handler. `MethodSupport` remembers the answer for 2 s |
+| New methods, and a fallback on `UNKNOWN_METHOD` | Chosen for 0.2.0, and [removed in 0.3.0](no-fallbacks.md). The released transport already answers that without running a handler. `MethodSupport` remembers the answer for 2 s |
 
 A fallback is enough where one peer decides. The ledger's rules need all partitions to switch in one batch, so they have a logged height
 ([ledger-rules-version.md](ledger-rules-version.md)).

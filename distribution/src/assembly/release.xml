@@ -21,10 +21,13 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>SECURITY.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
+        <include>sdk/typescript/examples/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>

@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.config.Json;
 
 /** Reads a node's health and metrics endpoints. */
 public final class NodeProbe {
@@ -18,6 +20,18 @@ public final class NodeProbe {
             return true;
         } catch (IOException notReady) {
             return false;
+        }
+    }
+
+    /** Returns the release that {@code node} runs, or null if it does not answer or reports none. */
+    public static @Nullable String fetchVersion(NodeSpec node) {
+        try {
+            return Json.getMapper()
+                    .readTree(fetchPage(node, "/status"))
+                    .path("version")
+                    .textValue();
+        } catch (IOException unavailable) {
+            return null;
         }
     }
 

@@ -19,6 +19,7 @@ import org.signonce.cli.common.ExitCode;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.ReleaseVersion;
 import org.signonce.cluster.local.JvmOptions;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.Json;
@@ -56,12 +57,15 @@ class ClusterLifeCycleTest {
 
         runCommand("cluster", "up", "--cluster", directory).requireSuccess();
         assertThat(listStates()).hasSize(6).containsOnly("ready");
+        assertThat(getStatus().parseStdout().findValuesAsText("version"))
+                .hasSize(6)
+                .containsOnly(ReleaseVersion.CURRENT);
         Deployment deployment = Deployment.load(directory);
         for (NodeSpec node : deployment.nodes()) {
             assertThat(NodeProbe.fetchPage(node, "/livez")).isEqualTo("ok\n");
             assertThat(NodeProbe.fetchPage(node, "/metrics")).contains("\nsignonce_ready 1.0\n");
             assertThat(Json.parse("status", NodeProbe.fetchPage(node, "/status"), JsonNode.class))
-                    .isNotEmpty();
+                    .hasSizeGreaterThan(1);
         }
         assertAlertRulesUseExportedMetrics(deployment);
         assertThat(runCommand("start", "--config", deployment.getConfigFile(deployment.getNode("operator-0-0")))

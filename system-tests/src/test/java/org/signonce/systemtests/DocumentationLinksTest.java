@@ -15,19 +15,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Checks the relative links of the top-level pages and of those under {@code docs}. */
+/** Checks the relative links of the top-level pages and of those under {@code docs} and {@code journal}. */
 class DocumentationLinksTest {
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?![a-z]+:)([^)\\s]+)\\)");
     private static final Pattern HEADING = Pattern.compile("^#+ (.+)$", Pattern.MULTILINE);
     private static final Pattern CODE_BLOCK = Pattern.compile("```.*?```", Pattern.DOTALL);
 
     static List<Path> listPages() throws IOException {
-        try (Stream<Path> files = Files.walk(Path.of("..", "docs"))) {
-            return Stream.concat(
-                            Stream.of("README.md", "CHANGELOG.md", "CONTRIBUTING.md", "SECURITY.md")
-                                    .map(name -> Path.of("..", name)),
-                            files.filter(file -> file.toString().endsWith(".md"))
-                                    .sorted())
+        return findPages(Path.of(".."));
+    }
+
+    /** {@code root} is a checkout or an extracted release archive. */
+    static List<Path> findPages(Path root) throws IOException {
+        try (Stream<Path> files = Stream.concat(
+                Files.list(root),
+                Stream.concat(Files.walk(root.resolve("docs")), Files.list(root.resolve("journal"))))) {
+            return files.filter(file -> file.toString().endsWith(".md"))
+                    .sorted()
                     .toList();
         }
     }
@@ -35,6 +39,10 @@ class DocumentationLinksTest {
     @ParameterizedTest
     @MethodSource("listPages")
     void everyLinkNamesAnExistingFileAndHeading(Path page) throws IOException {
+        assertLinksResolve(page);
+    }
+
+    static void assertLinksResolve(Path page) throws IOException {
         for (String link : findMatches(RELATIVE_LINK, page)) {
             String[] pathAndAnchor = link.split("#", 2);
             Path target = pathAndAnchor[0].isEmpty() ? page : page.resolveSibling(pathAndAnchor[0]);

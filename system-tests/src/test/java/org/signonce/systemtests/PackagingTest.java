@@ -75,6 +75,9 @@ class PackagingTest {
 
         assertThat(installation.resolve("pom.xml")).doesNotExist();
         assertThat(installation.resolve("workloads/peak.json")).exists();
+        assertThat(DocumentationLinksTest.findPages(installation))
+                .isNotEmpty()
+                .allSatisfy(DocumentationLinksTest::assertLinksResolve);
         assertLauncherPays(Files.createSymbolicLink(root.resolve("signonce"), installation.resolve("signonce")));
         assertOnlyBenchHasTestCode(installation.resolve("signonce"));
     }

@@ -15,7 +15,8 @@ import org.signonce.cluster.Directories;
 
 /** The previous release, built from the git history. Test JVMs share one build under {@code target}. */
 record Release(Path directory) {
-    static final String COMMIT = "9f6e65e";
+    static final String VERSION = "0.2.0";
+    static final String COMMIT = "e7ea293";
     private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
 
     /** Builds the launcher's libraries and the TypeScript SDK, unless an earlier test has. */

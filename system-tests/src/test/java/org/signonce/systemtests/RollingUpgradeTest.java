@@ -13,7 +13,9 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.signonce.cluster.Directories;
+import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.ReleaseVersion;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.testkit.bench.BenchRun;
 import org.signonce.testkit.report.BenchReport;
@@ -60,9 +62,9 @@ class RollingUpgradeTest {
                 Collections.shuffle(nodes, new Random(ORDER_SEED));
                 Queue<NodeSpec> remainingNodes = new ArrayDeque<>(nodes);
                 while (!remainingNodes.isEmpty()) {
-                    runCheckedLoad(45, new UpgradeScenario(cluster, remainingNodes, program, release));
+                    runCheckedLoad(45, new UpgradeScenario(remainingNodes, program, release));
                 }
-                runCheckedLoad(5, new UpgradeScenario(cluster, remainingNodes, program, release));
+                runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, release));
 
                 program.assertTapsSettled();
             }
@@ -90,7 +92,6 @@ class RollingUpgradeTest {
 
     /** Restarts nodes on the current code until the run's load ends. The run drains only when the program has stopped. */
     private final class UpgradeScenario implements Scenario {
-        private final LocalCluster cluster;
         private final Queue<NodeSpec> remainingNodes;
         private final TapProgramRunner program;
         private final Release release;
@@ -98,9 +99,7 @@ class RollingUpgradeTest {
         private RunContext.RunningTask task;
         private volatile boolean isStopping;
 
-        UpgradeScenario(
-                LocalCluster cluster, Queue<NodeSpec> remainingNodes, TapProgramRunner program, Release release) {
-            this.cluster = cluster;
+        UpgradeScenario(Queue<NodeSpec> remainingNodes, TapProgramRunner program, Release release) {
             this.remainingNodes = remainingNodes;
             this.program = program;
             this.release = release;
@@ -118,10 +117,10 @@ class RollingUpgradeTest {
             task = context.startTask(() -> {
                 while (!isStopping && !remainingNodes.isEmpty()) {
                     NodeSpec node = remainingNodes.remove();
-                    long releasedPid = cluster.findProcess(node).orElseThrow().pid();
+                    assertThat(NodeProbe.fetchVersion(node)).isNotEqualTo(ReleaseVersion.CURRENT);
                     CommandResult.runCommand("cluster", "restart", node.name(), "--cluster", clusterDirectory)
                             .requireSuccess();
-                    assertThat(cluster.findProcess(node).orElseThrow().pid()).isNotEqualTo(releasedPid);
+                    assertThat(NodeProbe.fetchVersion(node)).isEqualTo(ReleaseVersion.CURRENT);
                 }
             });
         }

@@ -40,7 +40,8 @@ public final class ClusterCommand {
             String address,
             int adminPort,
             @Nullable Long pid,
-            String state) {}
+            String state,
+            @Nullable String version) {}
 
     @Command(name = "up", description = "Start the cluster, creating it if needed, and wait until every node is ready.")
     int startCluster(
@@ -194,9 +195,14 @@ public final class ClusterCommand {
                 .map(node -> describeNode(cluster, node))
                 .toList();
         boolean ready = rows.stream().allMatch(row -> row.state().equals("ready"));
-        var table = new TextTable("NODE", "ADDRESS", "ADMIN PORT", "PID", "STATE");
+        var table = new TextTable("NODE", "ADDRESS", "ADMIN PORT", "PID", "STATE", "VERSION");
         rows.forEach(row -> table.addRow(
-                row.name(), row.address(), row.adminPort(), row.pid() == null ? "-" : row.pid(), row.state()));
+                row.name(),
+                row.address(),
+                row.adminPort(),
+                row.pid() == null ? "-" : row.pid(),
+                row.state(),
+                row.version() == null ? "-" : row.version()));
         output.printResult(
                 Map.of("directory", cluster.getDeployment().directory(), "ready", ready, "nodes", rows),
                 table.toString());
@@ -208,6 +214,13 @@ public final class ClusterCommand {
         // The port of a stopped local node may have been taken by another cluster.
         boolean isStopped = pid == null && node.host().equals(NodeLayout.LOOPBACK_HOST);
         String state = isStopped ? "stopped" : NodeProbe.isReady(node) ? "ready" : "not_ready";
-        return new NodeRow(node.name(), node.role(), node.toEndpoint().toAddress(), node.adminPort(), pid, state);
+        return new NodeRow(
+                node.name(),
+                node.role(),
+                node.toEndpoint().toAddress(),
+                node.adminPort(),
+                pid,
+                state,
+                isStopped ? null : NodeProbe.fetchVersion(node));
     }
 }

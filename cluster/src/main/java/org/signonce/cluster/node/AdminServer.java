@@ -9,6 +9,8 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.ReleaseVersion;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
@@ -95,13 +98,18 @@ final class AdminServer implements AutoCloseable {
             case "/readyz" ->
                 createPageOnLoop(
                         _ -> isReady() ? Page.OK : Page.createUnavailable(stopping ? "stopping" : "catching up"));
-            case "/status" ->
-                createPageOnLoop(started -> new Page(200, "application/json", Json.format(started.getStatus()) + "\n"));
+            case "/status" -> createPageOnLoop(AdminServer::createStatusPage);
             case "/metrics" ->
                 createPageOnLoop(_ -> new Page(
                         200, TEXT + "; version=0.0.4", environment.getMetrics().formatPrometheusText()));
             default -> new Page(404, TEXT, "the paths are /livez, /readyz, /status and /metrics\n");
         };
+    }
+
+    private static Page createStatusPage(Node started) {
+        Map<String, Object> status = new LinkedHashMap<>(started.getStatus());
+        status.put("version", ReleaseVersion.CURRENT);
+        return new Page(200, "application/json", Json.format(status) + "\n");
     }
 
     private Page createPageOnLoop(Function<Node, Page> function) {
