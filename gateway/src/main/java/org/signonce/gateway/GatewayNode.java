@@ -130,7 +130,7 @@ public final class GatewayNode implements Node {
                 recentSpends,
                 merchants,
                 groupState,
-                new RetryResolver(environment, ledger, recentSpends));
+                new RetryResolver(environment, ledger, recentSpends, certificates::getBacklogAgeMillis));
         ReversalService reversalService = new ReversalService(
                 environment,
                 networkId,

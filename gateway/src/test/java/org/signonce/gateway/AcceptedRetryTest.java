@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,29 @@ class AcceptedRetryTest {
         long startMillis = fixture.getNowMillis();
         assertThat(submitAt(1, payer.signConflict(payment)).refusal()).isEqualTo(RefusalCode.CONFLICT);
         assertThat(fixture.getNowMillis() - startMillis).isLessThan(TIMEOUT_MILLIS * 2 / 3);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void retryIsPendingInAGroupThatKnowsNothingOfItWhileTheLedgerIsSilent(Cause cause) {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        applyCause(cause);
+        silenceLedger(new ArrayList<>());
+
+        assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.PENDING);
+    }
+
+    @Test
+    void retryIsPendingAfterItsGroupHasLostEveryDiskWhileTheLedgerIsSilent() {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        applyCause(Cause.FORGOTTEN_SPEND);
+        IntStream.range(0, 3).forEach(index -> fixture.restartGateway(index, true));
+        fixture.awaitReady();
+        fixture.runBatches(2);
+        silenceLedger(new ArrayList<>());
+
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(submitAt(0, payer.signConflict(payment)).refusal()).isEqualTo(RefusalCode.CONFLICT);
     }
 
     @Test

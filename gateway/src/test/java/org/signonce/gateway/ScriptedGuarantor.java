@@ -32,6 +32,7 @@ final class ScriptedGuarantor {
         SILENT,
         UNAVAILABLE,
         INVALID_VOTES,
+        /** Refuses every spend for a conflict, and names another spend only where it has recorded one. */
         FALSE_REFUSALS
     }
 
@@ -105,6 +106,14 @@ final class ScriptedGuarantor {
         }
     }
 
+    private Hash findConflictingId(Spend spend) {
+        return spendsByLock.getOrDefault(spend.inputs().getFirst().lockId(), List.of()).stream()
+                .filter(spend::conflictsWith)
+                .map(Spend::id)
+                .findFirst()
+                .orElse(null);
+    }
+
     private VoteResponse createResponse(List<Spend> spends, boolean isMark) {
         List<VoteRefusal> refusals = new ArrayList<>();
         for (int index = 0; index < spends.size(); index++) {
@@ -114,7 +123,7 @@ final class ScriptedGuarantor {
             if (!isMark && reversedIds.contains(spends.get(index).id())) {
                 refusals.add(new VoteRefusal(index, RefusalCode.REVERSED, null));
             } else if (behavior == Behavior.FALSE_REFUSALS || !tryRecord(spends.get(index))) {
-                refusals.add(new VoteRefusal(index, RefusalCode.CONFLICT, null));
+                refusals.add(new VoteRefusal(index, RefusalCode.CONFLICT, findConflictingId(spends.get(index))));
             }
         }
         SigningKey signer = behavior == Behavior.INVALID_VOTES ? SigningKey.generate(environment.getRandom()) : key;

@@ -49,7 +49,7 @@ class TimeBoundTest {
 
         runUntilMarginIsAway(0);
 
-        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(EXPIRED);
+        assertExpiredWithoutTheLedger();
     }
 
     @Test
@@ -57,11 +57,18 @@ class TimeBoundTest {
         fixture.stopLedger();
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
         runUntilMarginIsAway(10_000);
-        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(EXPIRED);
+        assertExpiredWithoutTheLedger();
 
         restartFirstGateway();
 
-        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(EXPIRED);
+        assertExpiredWithoutTheLedger();
+    }
+
+    /** The payment may be the retry of an accepted one, so its refusal is not final. */
+    private void assertExpiredWithoutTheLedger() {
+        int voteCount = fixture.countRequestedVotes();
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(fixture.countRequestedVotes()).isEqualTo(voteCount);
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CertificateRequest;
+import org.signonce.client.receiver.CollectionResult;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -74,6 +75,9 @@ final class PaymentAttempt implements CertificateRequest {
     final PaymentRequest request;
     final AdmissionControl.Permit permit;
     final long deadlineMillis;
+
+    /** See {@link CollectionResult.Refused#isContradicted}. */
+    boolean isContradicted;
 
     private final int extraVotes;
     private final List<PaymentListener> listeners = new ArrayList<>(1);

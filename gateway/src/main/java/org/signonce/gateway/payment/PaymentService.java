@@ -102,7 +102,7 @@ public final class PaymentService {
                 listener.onOutcome(outcome);
             };
             if (RetryResolver.mayBeRetry(request, refusal)) {
-                retries.resolveRefusal(request, refusal, getDeadlineMillis(request, nowMillis), deliver);
+                retries.resolveRefusal(request, refusal, false, getDeadlineMillis(request, nowMillis), deliver);
             } else {
                 deliver.accept(PaymentOutcome.ofRefusal(refusal));
             }
@@ -253,12 +253,14 @@ public final class PaymentService {
             PaymentAttempt attempt = result.request();
             boolean isLate = attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis;
             switch (result) {
-                case CollectionResult.Refused<PaymentAttempt> refused ->
+                case CollectionResult.Refused<PaymentAttempt> refused -> {
+                    attempt.isContradicted = refused.isContradicted();
                     finishAttempt(
                             attempt,
                             isLate ? attempt.getTimeoutOutcome() : PaymentOutcome.ofRefusal(refused.code()),
                             false,
                             nowMillis);
+                }
                 case CollectionResult.Certified<PaymentAttempt> _
                 when isLate -> finishAttempt(attempt, attempt.getTimeoutOutcome(), true, nowMillis);
                 case CollectionResult.Certified<PaymentAttempt> quorum -> {
@@ -318,10 +320,11 @@ public final class PaymentService {
             attempt.transitionToFinished(outcome);
         } else if (refusal != null && RetryResolver.mayBeRetry(attempt.request, refusal)) {
             attempt.transitionToResolving(nowMillis);
-            retries.resolveRefusal(attempt.request, refusal, attempt.deadlineMillis, resolved -> {
-                attempt.transitionToFinished(resolved);
-                deliverOutcome(attempt, environment.getMonotonicMillis());
-            });
+            retries.resolveRefusal(
+                    attempt.request, refusal, attempt.isContradicted, attempt.deadlineMillis, resolved -> {
+                        attempt.transitionToFinished(resolved);
+                        deliverOutcome(attempt, environment.getMonotonicMillis());
+                    });
         } else {
             attempt.transitionToFinished(outcome);
             deliverOutcome(attempt, nowMillis);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.group.RecentSpends;
@@ -28,6 +29,9 @@ import org.signonce.runtime.rpc.CallResult;
  * Asks the ledger whether a refused payment is the retry of an accepted one. Guarantors forget the IDs of old spends,
  * locks expire, operators are convicted, floors rise and merchants replace keys, and each of these refuses a retry.
  *
+ * <p>A refusal is final only if the ledger holds no certificate and none can be on its way from this group, or if more than
+ * n - k operators name another spend. Otherwise the outcome is {@code PENDING}.
+ *
  * <p>A query is sent after its submission has arrived, so it shows every reversal that was answered before. See
  * journal/retries-of-accepted-payments.md.
  */
@@ -37,14 +41,20 @@ public final class RetryResolver {
 
     private static final int MAX_LOOKUPS_PER_PARTITION = 1024;
 
+    /** A younger outbox entry is in {@link RecentSpends}, or its payment has not been answered yet. */
+    private static final long MAX_REMEMBERED_BACKLOG_MILLIS = 1_000;
+
     private final Environment environment;
+    private final LongSupplier backlogAgeMillis;
     private final LedgerClient ledger;
     private final RecentSpends recentSpends;
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
 
     /** {@code ledger} must make one attempt per call. */
-    public RetryResolver(Environment environment, LedgerClient ledger, RecentSpends recentSpends) {
+    public RetryResolver(
+            Environment environment, LedgerClient ledger, RecentSpends recentSpends, LongSupplier backlogAgeMillis) {
         this.environment = environment;
+        this.backlogAgeMillis = backlogAgeMillis;
         this.ledger = ledger;
         this.recentSpends = recentSpends;
     }
@@ -61,12 +71,18 @@ public final class RetryResolver {
     /**
      * Passes the outcome of an authorized {@code request} to {@code callback} once, possibly inside this call. The wait
      * for the ledger takes at most half of the time until {@code deadlineMillis}, so that a refusal arrives in time.
+     *
+     * @param isContradicted whether more than n - k operators have named another spend
      */
     void resolveRefusal(
-            PaymentRequest request, RefusalCode refusal, long deadlineMillis, Consumer<PaymentOutcome> callback) {
+            PaymentRequest request,
+            RefusalCode refusal,
+            boolean isContradicted,
+            long deadlineMillis,
+            Consumer<PaymentOutcome> callback) {
         int partition = ledger.getRouting().getSpendPartition(request.payment().spend());
         PartitionQueue queue = queuesByPartition.computeIfAbsent(partition, _ -> new PartitionQueue());
-        queue.addLookup(new Lookup(queue, request, refusal, callback), deadlineMillis);
+        queue.addLookup(new Lookup(queue, request, refusal, isContradicted, callback), deadlineMillis);
     }
 
     /** One refused request, until its outcome. */
@@ -74,12 +90,20 @@ public final class RetryResolver {
         private final PartitionQueue queue;
         private final PaymentRequest request;
         private final RefusalCode refusal;
+        private final boolean isContradicted;
+        private final boolean hasBacklog = backlogAgeMillis.getAsLong() > MAX_REMEMBERED_BACKLOG_MILLIS;
         private final Consumer<PaymentOutcome> callback;
         private Cancellable timer = Cancellable.NONE;
         private boolean isFinished;
 
-        Lookup(PartitionQueue queue, PaymentRequest request, RefusalCode refusal, Consumer<PaymentOutcome> callback) {
+        Lookup(
+                PartitionQueue queue,
+                PaymentRequest request,
+                RefusalCode refusal,
+                boolean isContradicted,
+                Consumer<PaymentOutcome> callback) {
             this.queue = queue;
+            this.isContradicted = isContradicted;
             this.request = request;
             this.refusal = refusal;
             this.callback = callback;
@@ -95,9 +119,16 @@ public final class RetryResolver {
             return credential == null ? queue : credential.merchant();
         }
 
-        /** A certificate that the group has stored may still be on its way to the ledger, so the refusal is not final. */
+        /** Returns the outcome without an answer of the ledger. */
         PaymentOutcome getUnresolvedOutcome() {
-            return recentSpends.isCharged(getSpend()) ? PaymentOutcome.PENDING : PaymentOutcome.ofRefusal(refusal);
+            return getUnsettledOutcome(true);
+        }
+
+        /** {@code mayHaveCertificate} tells whether a certificate may exist of which the group has no fingerprint. */
+        private PaymentOutcome getUnsettledOutcome(boolean mayHaveCertificate) {
+            return (mayHaveCertificate && !isContradicted) || recentSpends.isCharged(getSpend())
+                    ? PaymentOutcome.PENDING
+                    : PaymentOutcome.ofRefusal(refusal);
         }
 
         /** Only a gateway gives a claim priority. Any other claim may be a double spend that its owner has submitted. */
@@ -112,7 +143,7 @@ public final class RetryResolver {
                             ? PaymentOutcome.ACCEPTED
                             : PaymentOutcome.ofRefusal(refusal);
                 case RETURNED, PARTLY_RETURNED -> PaymentOutcome.ofRefusal(RefusalCode.REVERSED);
-                case NONE -> getUnresolvedOutcome();
+                case NONE -> getUnsettledOutcome(hasBacklog);
             };
         }
 

@@ -80,6 +80,11 @@ public final class ReplicaSet {
         return routingTable;
     }
 
+    @Nullable
+    ShardMap getMap() {
+        return map;
+    }
+
     /** Returns the primary of {@code partitionKey} in the latest known map, if it is this process. It may be sealed. */
     public @Nullable ShardPrimary findPrimary(long partitionKey) {
         if (map == null || routingTable == null) {

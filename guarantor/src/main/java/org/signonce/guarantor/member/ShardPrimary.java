@@ -7,10 +7,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
@@ -117,8 +119,17 @@ public final class ShardPrimary {
 
     /** Makes {@code spends}, which are already in the lock table, durable on all members. */
     public void write(List<SpendRecord> spends, Consumer<WriteResult> callback) {
+        write(spends, List.of(), callback);
+    }
+
+    /** Also makes {@code refusingRecords} durable, which get no vote and may be single ranges of their spends. */
+    public void write(
+            List<SpendRecord> spends, Collection<SpendRecord> refusingRecords, Consumer<WriteResult> callback) {
         spends.forEach(spend -> writtenSpendIds.add(spend.spendId()));
-        enqueueWrite(new Write(nextSequence++, spends, result -> {
+        List<SpendRecord> records = refusingRecords.isEmpty()
+                ? spends
+                : Stream.concat(spends.stream(), refusingRecords.stream()).toList();
+        enqueueWrite(new Write(nextSequence++, records, result -> {
             voteCount += result == WriteResult.DURABLE ? spends.size() : 0;
             callback.accept(result);
         }));

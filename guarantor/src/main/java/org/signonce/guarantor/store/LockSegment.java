@@ -86,20 +86,25 @@ final class LockSegment {
     }
 
     /** Adds a record by union, to a lock that is created if absent. */
-    void addRecord(SpendRecord.Range range, Hash spendId, long timeSeconds) {
+    void addRecord(SpendRecord.Range range, Hash spendId, boolean isMarked, long timeSeconds) {
         ByteWriter writer = context.writer.reset();
         int slot = slots.findSlot(range.lock());
         if (slot == SlotArray.ABSENT) {
             slot = slots.addSlot(range.lock());
             context.scratchState.clear();
             context.scratchState.write(writer);
+            if (isMarked) {
+                slots.setValue(slot, writer.getBuffer(), 0, writer.size());
+            }
         }
         raiseFallbackTime(slot, range.fallbackTimeMillis());
         long gap = range.start() - slots.getNextOffset(slot);
         int length = slots.getValueLength(slot) + writer.size();
-        if (gap < 0 || length == 0 || length >= MAX_APPENDABLE_BYTES) {
+        // An appended record has no mark bit.
+        if (isMarked || gap < 0 || length == 0 || length >= MAX_APPENDABLE_BYTES) {
             applyChange(slot, loadState(slot), state -> {
                 boolean added = LockValue.addNewestRecord(state, range.start(), range.end(), spendId, timeSeconds);
+                added |= isMarked && state.markRecord(range.start(), range.end(), spendId);
                 if (state.getRecordCount() >= MIN_BUSY_RECORDS) {
                     context.busyLocks.add(range.lock());
                 }

@@ -21,6 +21,8 @@ import org.signonce.protocol.crypto.Hash;
  * intervals, which refuse every spend. All ranges are disjoint. When a union meets two overlapping ranges that are not
  * the same record, both become an interval, so neither spend gets a vote again.
  *
+ * <p>A reversal mark is one bit of an exact record. It merges by OR and is dropped when the record becomes an interval.
+ *
  * <p>No operation ever shrinks the covered set. Record times and the ledger's spent ranges decide only which spend IDs
  * are forgotten and which gaps close, so wrong ones can cost a spend its vote but cannot cause a second signature.
  */
@@ -37,8 +39,15 @@ public final class LockState {
     private static final int START = 0;
     private static final int END = 1;
     private static final int TIME = 2;
-    private static final int SPEND_ID = 3;
-    private static final int STRIDE = 7;
+    private static final int MARK = 3;
+    private static final int SPEND_ID = 4;
+    private static final int STRIDE = 8;
+
+    /**
+     * In the encoded record count, selects the format in which the lowest bit of each time is the record's mark. A decoder
+     * that lacks this format rejects the count.
+     */
+    private static final int MARKED_FORMAT_FLAG = 2 * MAX_EXACT_RECORDS;
 
     private IntervalSet intervals = IntervalSet.EMPTY;
     /** Exact records, sorted by offset. */
@@ -59,6 +68,12 @@ public final class LockState {
     public @Nullable Hash findOverlappingSpend(long start, long end) {
         int index = findFirstEndingAfter(start);
         return overlapsRecord(index, end) ? getSpendId(index) : null;
+    }
+
+    /** Returns whether {@code [start, end)} is the marked record of {@code spendId}. */
+    boolean isMarked(long start, long end, Hash spendId) {
+        int index = findRecord(start, end, spendId);
+        return index >= 0 && get(index, MARK) == 1;
     }
 
     /** Returns the lowest {@code maxCount} of the records and intervals that overlap {@code [start, end)}. */
@@ -122,6 +137,16 @@ public final class LockState {
         return true;
     }
 
+    /** Marks the exact record, if it exists, and returns whether the state changed. */
+    boolean markRecord(long start, long end, Hash spendId) {
+        int index = findRecord(start, end, spendId);
+        if (index < 0 || get(index, MARK) == 1) {
+            return false;
+        }
+        records[index * STRIDE + MARK] = 1;
+        return true;
+    }
+
     /** Adds all of {@code other} by union and returns whether the state changed. */
     boolean addAll(LockState other) {
         boolean changed = false;
@@ -131,6 +156,8 @@ public final class LockState {
         for (int index = 0; index < other.recordCount; index++) {
             changed |= addRecord(
                     other.get(index, START), other.get(index, END), other.getSpendId(index), other.get(index, TIME));
+            changed |= other.get(index, MARK) == 1
+                    && markRecord(other.get(index, START), other.get(index, END), other.getSpendId(index));
         }
         return changed;
     }
@@ -167,14 +194,20 @@ public final class LockState {
     }
 
     void write(ByteWriter writer) {
-        writer.writeVarint(coveredAmount).write(intervals).writeVarint(recordCount);
+        int markBitCount = 0;
+        for (int index = 0; index < recordCount; index++) {
+            markBitCount |= (int) get(index, MARK);
+        }
+        writer.writeVarint(coveredAmount)
+                .write(intervals)
+                .writeVarint(recordCount | (markBitCount * MARKED_FORMAT_FLAG));
         writer.writeVarint(recordCount == 0 ? 0 : oldestSeconds);
         long previousEnd = 0;
         for (int index = 0; index < recordCount; index++) {
             writer.writeVarint(get(index, START) - previousEnd);
             previousEnd = get(index, END);
             writer.writeVarint(previousEnd - get(index, START));
-            writer.writeVarint(get(index, TIME) - oldestSeconds);
+            writer.writeVarint(((get(index, TIME) - oldestSeconds) << markBitCount) | get(index, MARK));
             for (int word = SPEND_ID; word < STRIDE; word++) {
                 writer.writeLong(get(index, word));
             }
@@ -185,7 +218,9 @@ public final class LockState {
     void read(ByteReader reader) {
         coveredAmount = reader.readVarint();
         intervals = IntervalSet.readFrom(reader);
-        recordCount = reader.readCount("record count", MAX_EXACT_RECORDS);
+        int flaggedCount = reader.readBoundedInt("record count", MARKED_FORMAT_FLAG | MAX_EXACT_RECORDS);
+        int markBitCount = flaggedCount / MARKED_FORMAT_FLAG;
+        recordCount = flaggedCount % MARKED_FORMAT_FLAG;
         ensureCapacity(recordCount);
         long baseSeconds = reader.readVarint();
         oldestSeconds = recordCount == 0 ? Long.MAX_VALUE : baseSeconds;
@@ -194,7 +229,9 @@ public final class LockState {
             records[base + START] = previousEnd + reader.readVarint();
             previousEnd = records[base + START] + reader.readVarint();
             records[base + END] = previousEnd;
-            records[base + TIME] = baseSeconds + reader.readVarint();
+            long timeAndMark = reader.readVarint();
+            records[base + TIME] = baseSeconds + (timeAndMark >>> markBitCount);
+            records[base + MARK] = timeAndMark & markBitCount;
             for (int word = SPEND_ID; word < STRIDE; word++) {
                 records[base + word] = reader.readLong();
             }
@@ -286,6 +323,7 @@ public final class LockState {
         records[base + START] = start;
         records[base + END] = end;
         records[base + TIME] = timeSeconds;
+        records[base + MARK] = 0;
         records[base + SPEND_ID] = spendId.word0();
         records[base + SPEND_ID + 1] = spendId.word1();
         records[base + SPEND_ID + 2] = spendId.word2();
@@ -312,6 +350,12 @@ public final class LockState {
             }
         }
         return low;
+    }
+
+    /** Returns the index of the exact record, or -1. */
+    private int findRecord(long start, long end, Hash spendId) {
+        int index = findFirstEndingAfter(start);
+        return overlapsRecord(index, end) && isSameRecord(index, start, end, spendId) ? index : -1;
     }
 
     private boolean overlapsRecord(int index, long end) {

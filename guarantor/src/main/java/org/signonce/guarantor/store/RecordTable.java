@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
@@ -68,6 +69,35 @@ public final class RecordTable {
         return state != null && state.conflictsWith(range.start(), range.end(), spendId) ? state : null;
     }
 
+    /**
+     * Returns a record with which any table refuses {@code spend}: the exact record of a conflicting spend, or one coin of
+     * an interval under an ID that no spend has. Returns null if nothing conflicts with {@code spend}.
+     */
+    public @Nullable SpendRecord findRefusingRecord(SpendRecord spend) {
+        for (SpendRecord.Range range : spend.ranges()) {
+            LockState state = findConflictingLock(range, spend.spendId());
+            if (state != null) {
+                RecordedRange first = state.listRecords(range.start(), range.end(), 1)
+                        .records()
+                        .getFirst();
+                Hash spendId = first.spendId();
+                long start = spendId == null ? Math.max(first.start(), range.start()) : first.start();
+                long end = spendId == null ? start + 1 : first.end();
+                return new SpendRecord(
+                        spendId == null ? Hash.ZERO : spendId,
+                        List.of(new SpendRecord.Range(range.lock(), range.fallbackTimeMillis(), start, end)));
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether the record of the first range of {@code spend} has the mark bit. */
+    boolean hasMarkBit(SpendRecord spend) {
+        SpendRecord.Range range = spend.ranges().getFirst();
+        LockState state = findLock(range.lock(), range.start());
+        return state != null && state.isMarked(range.start(), range.end(), spend.spendId());
+    }
+
     /** Returns the fallback time of a lock, or {@code defaultMillis} if it has no record. */
     public long getFallbackTimeMillis(LockKey key, long defaultMillis) {
         LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
@@ -109,7 +139,7 @@ public final class RecordTable {
 
     public void addSpend(SpendRecord spend, long timeSeconds) {
         for (SpendRecord.Range range : spend.ranges()) {
-            getOrCreateSegment(range.lock()).addRecord(range, spend.spendId(), timeSeconds);
+            getOrCreateSegment(range.lock()).addRecord(range, spend.spendId(), spend.isMarked(), timeSeconds);
         }
     }
 

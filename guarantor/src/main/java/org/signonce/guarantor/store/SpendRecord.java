@@ -10,8 +10,15 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 
-/** What a guarantor stores about a spend before it votes for it. */
-public record SpendRecord(Hash spendId, List<Range> ranges) implements Encodable {
+/**
+ * What a guarantor stores about a spend before it votes for it.
+ *
+ * @param isMarked whether the records also get the mark of a reversal
+ */
+public record SpendRecord(Hash spendId, List<Range> ranges, boolean isMarked) implements Encodable {
+    /** Part of the encoded range count, so a decoder that lacks marks rejects the record. */
+    private static final int MARK_FLAG = 1 << 6;
+
     /** The coins {@code [start, end)} of one lock. */
     public record Range(LockKey lock, long fallbackTimeMillis, long start, long end) implements Encodable {
         public Range {
@@ -33,7 +40,12 @@ public record SpendRecord(Hash spendId, List<Range> ranges) implements Encodable
     }
 
     public SpendRecord {
-        Arguments.requirePositive("range count", ranges.size());
+        Arguments.requireInRange("range count", ranges.size(), 1, Spend.MAX_INPUTS);
+    }
+
+    /** Creates a record without a mark. */
+    public SpendRecord(Hash spendId, List<Range> ranges) {
+        this(spendId, ranges, false);
     }
 
     public static SpendRecord of(Payment payment) {
@@ -50,18 +62,19 @@ public record SpendRecord(Hash spendId, List<Range> ranges) implements Encodable
 
     static SpendRecord readFrom(ByteReader reader) {
         Hash spendId = Hash.readFrom(reader);
-        Range[] ranges = new Range[reader.readCount("range count", Spend.MAX_INPUTS)];
+        int flaggedCount = reader.readBoundedInt("range count", MARK_FLAG | Spend.MAX_INPUTS);
+        Range[] ranges = new Range[flaggedCount % MARK_FLAG];
         for (int index = 0; index < ranges.length; index++) {
             ranges[index] = Range.readFrom(reader);
         }
-        return new SpendRecord(spendId, List.of(ranges));
+        return new SpendRecord(spendId, List.of(ranges), flaggedCount >= MARK_FLAG);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         // Direct calls, because those inside ByteWriter's generic methods are megamorphic.
         spendId.writeTo(writer);
-        writer.writeVarint(ranges.size());
+        writer.writeVarint(ranges.size() | (isMarked ? MARK_FLAG : 0));
         for (Range range : ranges) {
             range.writeTo(writer);
         }

@@ -3,8 +3,10 @@ package org.signonce.guarantor.vote;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.member.RecordFormatGate;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.LockState;
@@ -54,6 +57,7 @@ public final class VoteService {
     private final ReplicaSet replicas;
     private final SpendFollower follower;
     private final ValidationQueue validationQueue;
+    private final RecordFormatGate formatGate;
     private final Set<Integer> foreignCommitteeIds;
     private final Counter voteCounter;
     private final Map<RefusalCode, Counter> refusalCounters = new EnumMap<>(RefusalCode.class);
@@ -100,6 +104,7 @@ public final class VoteService {
         this.replicas = replicas;
         this.follower = follower;
         this.validationQueue = new ValidationQueue(environment, config, parameters);
+        this.formatGate = new RecordFormatGate(environment, replicas);
         // A committee that is registered later is served: a vote for another committee's lock counts for nothing.
         this.foreignCommitteeIds = directory.committees().stream()
                 .filter(committee -> !committee.operators().contains(operatorKey.getPublicKey()))
@@ -111,6 +116,7 @@ public final class VoteService {
     }
 
     public void start() {
+        formatGate.start();
         Network network = environment.getNetwork();
         network.register(
                 GuarantorMethods.VOTE, (caller, request, responder) -> handleVote(caller, request, null, responder));
@@ -222,36 +228,34 @@ public final class VoteService {
         long timeSeconds = LockStore.getTimeSeconds(environment);
         long minFallbackTimeMillis = store.getFloorMillis() + parameters.getSettlementMarginMillis();
         List<SpendRecord> spends = new ArrayList<>();
+        Set<SpendRecord> refusingRecords = new LinkedHashSet<>();
         int[] validIndexes = pending.getCandidateIndexes();
         for (int index : validIndexes) {
             Payment payment = pending.getPayment(index);
             SpendRecord spend = pending.spends().get(index);
-            if (pending.isReversed()) {
-                // A refused spend is marked too, because the record or floor that refuses it may not be durable yet.
-                SpendRecord mark = ReversalMarks.createMark(spend);
-                store.getTable().addSpend(mark, timeSeconds);
-                spends.add(mark);
-            } else if (ReversalMarks.isMarked(store.getTable(), spend)) {
+            if (!pending.isReversed() && ReversalMarks.isMarked(store.getTable(), spend)) {
                 pending.refuse(index, RefusalCode.REVERSED);
                 continue;
             }
             pending.refusals()[index] = payment.getEarliestFallbackTimeMillis() < minFallbackTimeMillis
                     ? new VoteRefusal(index, RefusalCode.LOCK_EXPIRED, null)
                     : findConflict(index, spend);
-            if (pending.refusals()[index] == null) {
+            if (pending.isReversed()) {
+                recordReversal(spend, pending.refusals()[index], spends, refusingRecords);
+            } else if (pending.refusals()[index] == null) {
                 store.getTable().addSpend(spend, timeSeconds);
                 spends.add(spend);
             }
         }
-        if (spends.isEmpty()) {
+        if (pending.isReversed() ? validIndexes.length == 0 : spends.isEmpty()) {
             signAndRespond(pending);
             return;
         }
-        primary.write(spends, result -> {
+        primary.write(spends, refusingRecords, result -> {
             switch (result) {
                 case DURABLE -> signAndRespond(pending);
                 case SEALED -> {
-                    // The refusal of a reversed spend is final only with its mark.
+                    // The refusal of a reversed spend counts only once its cause is durable.
                     for (int index : pending.isReversed() ? validIndexes : pending.getCandidateIndexes()) {
                         pending.refuse(index, RefusalCode.UNAVAILABLE);
                     }
@@ -260,6 +264,25 @@ public final class VoteService {
                 case FAILED -> failRequest(pending);
             }
         });
+    }
+
+    /**
+     * Records and marks a reversed spend unless it is refused. The cause of a refusal may exist only on this member, so
+     * it is written to all: a conflicting record through {@code refusingRecords}, and the floor with every commit.
+     */
+    private void recordReversal(
+            SpendRecord spend,
+            @Nullable VoteRefusal refusal,
+            List<SpendRecord> spends,
+            Set<SpendRecord> refusingRecords) {
+        if (refusal == null) {
+            for (SpendRecord marked : ReversalMarks.createMarkedRecords(spend, formatGate.isMarkBitEnabled())) {
+                store.getTable().addSpend(marked, LockStore.getTimeSeconds(environment));
+                spends.add(marked);
+            }
+        } else if (refusal.code() == RefusalCode.CONFLICT) {
+            refusingRecords.add(Objects.requireNonNull(store.getTable().findRefusingRecord(spend)));
+        }
     }
 
     private @Nullable VoteRefusal findConflict(int index, SpendRecord spend) {

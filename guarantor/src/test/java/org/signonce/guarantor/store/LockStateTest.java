@@ -88,6 +88,28 @@ class LockStateTest {
     }
 
     @Test
+    void mergesMarksByOrInEitherOrderAndEncodesThem() {
+        Hash spendId = Hash.createRandom(random);
+        LockState unmarked = new LockState();
+        for (LockState copy : List.of(state, unmarked)) {
+            copy.addRecord(0, 10, spendId, 7);
+            copy.addRecord(10, 20, spendId, 8);
+        }
+        state.markRecord(0, 10, spendId);
+
+        assertThat(state.addAll(unmarked)).isFalse();
+        assertThat(unmarked.addAll(state)).isTrue();
+        ByteWriter writer = new ByteWriter();
+        unmarked.write(writer);
+        LockState decoded = new LockState();
+        decoded.read(new ByteReader(new NetworkId(Hash.ZERO), writer.toByteArray()));
+
+        assertThat(List.of(state, decoded))
+                .allMatch(copy -> copy.isMarked(0, 10, spendId) && !copy.isMarked(10, 20, spendId));
+        assertThat(decoded.getLastRecordSeconds()).isEqualTo(8);
+    }
+
+    @Test
     void refusesBothSpendsAfterAUnionOfConflictingRecords() {
         Hash firstId = Hash.createRandom(random);
         Hash secondId = Hash.createRandom(random);

@@ -1,5 +1,6 @@
 package org.signonce.client.receiver;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
@@ -28,7 +29,16 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
     /**
      * @param code retryable unless the payment is invalid or a quorum can never form
      * @param finalRefusalCount how many operators gave a refusal that is not retryable
+     * @param isContradicted whether more than n - k operators named another spend of its coins, so that it never had a
+     *     certificate. A conflict without a name may be the spend's own coalesced record.
+     * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable
      */
-    record Refused<T extends CertificateRequest>(T request, RefusalCode code, int finalRefusalCount)
-            implements CollectionResult<T> {}
+    record Refused<T extends CertificateRequest>(
+            T request, RefusalCode code, int finalRefusalCount, boolean isContradicted, BitSet answeredMembers)
+            implements CollectionResult<T> {
+        /** Creates a refusal for which no operator was asked. */
+        public Refused(T request, RefusalCode code) {
+            this(request, code, 0, false, new BitSet());
+        }
+    }
 }

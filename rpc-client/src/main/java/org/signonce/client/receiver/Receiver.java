@@ -197,7 +197,7 @@ public final class Receiver {
         Validation validation =
                 terms.checkSpend(payment.spend()) instanceof Validation.Refused refused ? refused : check.get();
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
-            environment.execute(() -> callback.accept(new CollectionResult.Refused<>(request, refusal, 0)));
+            environment.execute(() -> callback.accept(new CollectionResult.Refused<>(request, refusal)));
             return;
         }
         collectCertificates(
@@ -207,8 +207,7 @@ public final class Receiver {
                 results -> callback.accept(
                         switch (check.get()) {
                             case Validation.Valid _ -> results.getFirst();
-                            case Validation.Refused(RefusalCode code) ->
-                                new CollectionResult.Refused<>(request, code, 0);
+                            case Validation.Refused(RefusalCode code) -> new CollectionResult.Refused<>(request, code);
                         }));
     }
 
@@ -259,7 +258,7 @@ public final class Receiver {
             if (refusal == null) {
                 valid.add(request);
             } else {
-                refused.add(new CollectionResult.Refused<>(request, refusal, 0));
+                refused.add(new CollectionResult.Refused<>(request, refusal));
             }
         }
         if (committee != null && !valid.isEmpty()) {

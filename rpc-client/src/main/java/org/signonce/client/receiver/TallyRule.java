@@ -20,9 +20,9 @@ record TallyRule(Committee committee, int excludedMask, boolean isCompletion) {
         if (Integer.bitCount(tally.votedMask & ~excludedMask) >= requiredVotes) {
             tally.certify();
         } else if (countOthers(tally.finalRefusalMask | excludedMask) < requiredVotes && !lacksMarks(tally)) {
-            tally.refuse(tally.hasConflict ? RefusalCode.CONFLICT : getFinalRefusal(tally));
+            tally.refuse(tally.hasConflict ? RefusalCode.CONFLICT : getFinalRefusal(tally), committee.size());
         } else if (countOthers(tally.failedMask | excludedMask) < requiredVotes && !awaitsAnswers(tally)) {
-            tally.refuse(RefusalCode.QUORUM_UNAVAILABLE);
+            tally.refuse(RefusalCode.QUORUM_UNAVAILABLE, committee.size());
         }
         return tally.isDecided();
     }

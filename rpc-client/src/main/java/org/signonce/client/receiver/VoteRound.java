@@ -182,7 +182,10 @@ final class VoteRound<T extends CertificateRequest> {
                 case VoteOutcome.Refused refused
                 when purpose instanceof CollectionPurpose.Completion && !refused.isMark() ->
                     tally.addRefusal(member, RefusalCode.UNAVAILABLE);
-                case VoteOutcome.Refused refused -> tally.addRefusal(member, refused.code());
+                case VoteOutcome.Refused refused -> {
+                    tally.contradictionCount += refused.conflictingSpendId() == null ? 0 : 1;
+                    tally.addRefusal(member, refused.code());
+                }
             }
         }
         if (hasVote) {

@@ -1,6 +1,7 @@
 package org.signonce.client.receiver;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class VoteTally<T extends CertificateRequest> {
 
     @Nullable
     RefusalCode firstFinalRefusal;
+
+    /** How many members have named a conflicting spend. */
+    int contradictionCount;
 
     boolean hasConflict;
     int reportedVoteCount;
@@ -59,8 +63,13 @@ final class VoteTally<T extends CertificateRequest> {
                 request, new Certificate(request.getPayment().signedSpend(), votes));
     }
 
-    void refuse(RefusalCode code) {
-        result = new CollectionResult.Refused<>(request, code, Integer.bitCount(finalRefusalMask));
+    void refuse(RefusalCode code, int committeeSize) {
+        result = new CollectionResult.Refused<>(
+                request,
+                code,
+                Integer.bitCount(finalRefusalMask),
+                contradictionCount > committeeSize - threshold,
+                BitSet.valueOf(new long[] {votedMask | finalRefusalMask}));
     }
 
     void addVote(int member, Vote vote) {

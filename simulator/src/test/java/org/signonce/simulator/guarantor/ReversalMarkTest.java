@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.member.MemberMethods;
@@ -19,6 +21,11 @@ import org.signonce.runtime.rpc.CallResult;
 
 /** An operator that has marked a spend as reversed votes for it only to complete the reversal. */
 class ReversalMarkTest extends OperatorFixture {
+    @BeforeEach
+    void awaitMarkBits() {
+        simulation.runFor(Duration.ofSeconds(3));
+    }
+
     @Test
     void refusesPlainVotesAfterTheMarkAndStillCompletesTheReversal() {
         Payment unseen = payments.createPayment(lock, 100, 100);
@@ -35,7 +42,7 @@ class ReversalMarkTest extends OperatorFixture {
     }
 
     @Test
-    void marksASettledSpendAlsoAfterItsIdIsForgotten() {
+    void refusesASettledSpendAlsoAfterItsIdIsForgotten() {
         List<Payment> batch = LongStream.range(0, 40)
                 .mapToObj(index -> payments.createPayment(lock, 10 * index, 10))
                 .toList();
@@ -47,6 +54,86 @@ class ReversalMarkTest extends OperatorFixture {
 
         assertThat(outcomes).allMatch(VoteOutcome::isMark);
         assertThat(outcomes.getFirst()).isEqualTo(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
+        assertRefused(RefusalCode.CONFLICT, batch.getFirst());
+        assertRefused(RefusalCode.REVERSED, batch.getLast());
+    }
+
+    @Test
+    void storesOneRecordForAnyNumberOfReversedSpendsOfOneCoin() {
+        List<Payment> batch = Stream.generate(() -> payments.createPayment(lock, 0, 1))
+                .limit(500)
+                .toList();
+
+        assertThat(markReversed(batch)).allMatch(VoteOutcome::isMark);
+
+        assertThat(List.of("n0", "n1", "n2")).allMatch(nodeId -> getLockCount(nodeId) == 1);
+        assertRefused(RefusalCode.REVERSED, batch.getFirst());
+        assertRefused(RefusalCode.CONFLICT, batch.subList(1, batch.size()));
+    }
+
+    @Test
+    void dropsAMarkWhenItsRecordCoalesces() {
+        List<Payment> batch = LongStream.range(0, 40)
+                .mapToObj(index -> payments.createPayment(lock, index, 1))
+                .toList();
+        markReversed(batch);
+        batch.forEach(operator::settlePayment);
+        simulation.runFor(Duration.ofSeconds(65));
+
+        assertThat(getLockCount("n0")).isOne();
+        assertThat(requestVotes(List.of(batch.getFirst())))
+                .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
+    }
+
+    /** The first configuration leaves the refusing record on n0 alone, and the second one is copied from n1. */
+    @Test
+    void replicatesTheRecordThatRefusesAReversedSpend() {
+        call("n1", MemberMethods.SEAL, getShard());
+        call("n2", MemberMethods.SEAL, getShard());
+        assertRefused(RefusalCode.UNAVAILABLE, conflictingPayment);
+        restartNodes("n0");
+        moveShard("n0", "n1", "n2");
+
+        assertThat(markReversed(List.of(payment)))
+                .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, conflictingPayment.id()));
+        restartWithEmptyDisk("n0");
+        moveShard("n1", "n2", "n3");
+
+        assertRefused(RefusalCode.CONFLICT, payment);
+    }
+
+    @Test
+    void recordsNothingWithoutTheOwnersSignature() {
+        Payment forged = new Payment(payment.spend().sign(payments.createKey()), payment.locks());
+
+        assertThat(markReversed(List.of(forged))).noneMatch(VoteOutcome::isMark);
+
+        assertVoted(conflictingPayment);
+    }
+
+    @Test
+    void writesSeparateMarksUntilEveryNodeCanReadMarkBitsAndKeepsThem() {
+        List<Payment> batch = LongStream.range(0, 40)
+                .mapToObj(index -> payments.createPayment(lock, index, 1))
+                .toList();
+        operator.getNodeIds().forEach(nodeId -> operator.getMachine(nodeId).kill());
+        // This process serves no method.
+        operator.getMachine("n3").boot();
+        restartNodes("n0", "n1", "n2");
+        moveShard("n0", "n1", "n2");
+        awaitMarkBits();
+        markReversed(batch.subList(0, 1));
+        assertThat(getLockCount("n0")).isEqualTo(2);
+
+        restartNodes("n3");
+        awaitMarkBits();
+        markReversed(batch.subList(1, batch.size()));
+        batch.forEach(operator::settlePayment);
+        simulation.runFor(Duration.ofSeconds(65));
+        restartNodes("n0", "n1", "n2");
+        moveShard("n3", "n1", "n2");
+
+        assertThat(getLockCount("n3")).isEqualTo(2);
         assertRefused(RefusalCode.REVERSED, List.of(batch.getFirst(), batch.getLast()));
     }
 

@@ -28,7 +28,7 @@ class NetworkSimulationTest {
                 .containsKeys("refund.refunded", "refund.insufficient_funds", "withdrawal.applied", "reversal_debts")
                 .containsKeys("final_reversal.voided", "final_reversal.refund_due", "replayed_reversals")
                 .containsKeys("respends", "partial_payments", "dilutions", "reversal_key_changes")
-                .containsKeys("after_restart.accepted", "after_restart.refused")
+                .containsKeys("after_restart.accepted", "after_restart.pending")
                 .containsKeys(Arrays.stream(FaultKind.values())
                         .map(kind -> "fault." + kind.name().toLowerCase(Locale.ROOT))
                         .toArray(String[]::new));
