@@ -8,7 +8,10 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Reads and writes single lanes of {@link VectorField} elements. */
+/**
+ * Reads and writes single lanes of {@link VectorField} elements of magnitude 1. The sum of such an element's limbs lies
+ * strictly between -MODULUS and MODULUS.
+ */
 final class FieldLanes {
     static final BigInteger MODULUS = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
     private static final double[] UNITS = IntStream.range(0, LIMBS)
@@ -59,16 +62,22 @@ final class FieldLanes {
 
     /** Sets a lane, with magnitude 1, to the low 255 bits of four words, least significant first. */
     static void set(double[] element, int lane, long word0, long word1, long word2, long word3) {
-        long[] limbs = {word0, word0 >>> 43 | word1 << 21, word1 >>> 21, word2, word2 >>> 42 | word3 << 22, word3 >>> 21
-        };
-        long carry = 0;
-        for (int limb = 0; limb < LIMBS; limb++) {
-            int width = getWidth(limb);
-            long value = (limbs[limb] & getMask(limb)) + carry;
-            carry = (value + (1L << (width - 1))) >> width;
-            element[limb * LANES + lane] = (double) (value - (carry << width)) * UNITS[limb];
-        }
+        long carry = setLimb(element, lane, 0, word0, 0);
+        carry = setLimb(element, lane, 1, word0 >>> 43 | word1 << 21, carry);
+        carry = setLimb(element, lane, 2, word1 >>> 21, carry);
+        carry = setLimb(element, lane, 3, word2, carry);
+        carry = setLimb(element, lane, 4, word2 >>> 42 | word3 << 22, carry);
+        carry = setLimb(element, lane, 5, word3 >>> 21, carry);
         element[lane] += (double) (19 * carry);
+    }
+
+    /** Returns the carry into the next limb. */
+    private static long setLimb(double[] element, int lane, int limb, long bits, long carry) {
+        int width = getWidth(limb);
+        long value = (bits & getMask(limb)) + carry;
+        long nextCarry = (value + (1L << (width - 1))) >> width;
+        element[limb * LANES + lane] = (double) (value - (nextCarry << width)) * UNITS[limb];
+        return nextCarry;
     }
 
     private static int getWidth(int limb) {
@@ -80,48 +89,50 @@ final class FieldLanes {
     }
 
     static void copy(double[] result, double[] value, int lane) {
-        for (int index = lane; index < result.length; index += LANES) {
-            result[index] = value[index];
+        for (int limb = 0; limb < LIMBS; limb++) {
+            result[limb * LANES + lane] = value[limb * LANES + lane];
         }
     }
 
     static void negate(double[] element, int lane) {
-        for (int index = lane; index < element.length; index += LANES) {
-            element[index] = -element[index];
+        for (int limb = 0; limb < LIMBS; limb++) {
+            element[limb * LANES + lane] *= -1;
         }
     }
 
     static boolean isZero(double[] element, int lane) {
-        long[] limbs = getCanonicalLimbs(element, lane);
-        return (limbs[0] | limbs[1] | limbs[2] | limbs[3] | limbs[4] | limbs[5]) == 0;
+        return estimateValue(element, lane) == 0;
     }
 
+    /** Returns whether the representative in {@code [0, MODULUS)} is odd. */
     static boolean isOdd(double[] element, int lane) {
-        return (getCanonicalLimbs(element, lane)[0] & 1) == 1;
+        return (((long) element[lane] ^ getSignMask(element, lane)) & 1) == 1;
     }
 
     /** Returns the unsigned, unscaled limbs of the representative in {@code [0, MODULUS)}. */
     static long[] getCanonicalLimbs(double[] element, int lane) {
         long[] limbs = new long[LIMBS];
+        // A negative value needs MODULUS added, whose 2^255 cancels the last carry.
+        long carry = -19 & getSignMask(element, lane);
         for (int limb = 0; limb < LIMBS; limb++) {
-            limbs[limb] = (long) (element[limb * LANES + lane] * INVERSE_UNITS[limb]);
-        }
-        for (long overflow = propagateCarries(limbs); overflow != 0; overflow = propagateCarries(limbs)) {
-            limbs[0] += 19 * overflow;
-        }
-        // The value is now below 2^255. It is at least MODULUS exactly if adding 19 overflows.
-        long[] reduced = limbs.clone();
-        reduced[0] += 19;
-        return propagateCarries(reduced) == 0 ? limbs : reduced;
-    }
-
-    private static long propagateCarries(long[] limbs) {
-        long carry = 0;
-        for (int limb = 0; limb < LIMBS; limb++) {
-            long value = limbs[limb] + carry;
+            long value = (long) (element[limb * LANES + lane] * INVERSE_UNITS[limb]) + carry;
             limbs[limb] = value & getMask(limb);
             carry = value >> getWidth(limb);
         }
-        return carry;
+        return limbs;
+    }
+
+    /** Returns -1 for a negative sum of limbs, and otherwise 0. */
+    private static long getSignMask(double[] element, int lane) {
+        return Double.doubleToRawLongBits(estimateValue(element, lane)) >> 63;
+    }
+
+    /** Returns the rounded sum of the limbs. Its sign is exact, since a nonzero limb exceeds all lower ones; it is never -0. */
+    private static double estimateValue(double[] element, int lane) {
+        double sum = 0;
+        for (int limb = 0; limb < LIMBS; limb++) {
+            sum += element[limb * LANES + lane];
+        }
+        return sum;
     }
 }

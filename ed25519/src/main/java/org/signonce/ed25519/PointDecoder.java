@@ -2,20 +2,24 @@ package org.signonce.ed25519;
 
 import static org.signonce.ed25519.VectorField.LANES;
 import static org.signonce.ed25519.VectorField.add;
+import static org.signonce.ed25519.VectorField.addAndSubtract;
 import static org.signonce.ed25519.VectorField.allocate;
 import static org.signonce.ed25519.VectorField.multiply;
 import static org.signonce.ed25519.VectorField.square;
 import static org.signonce.ed25519.VectorField.subtract;
 
 import java.math.BigInteger;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decompresses one point per lane, as in RFC 8032, section 5.1.3. Not thread-safe. */
 final class PointDecoder {
-    private static final double[] D = FieldLanes.createConstant(VectorPoint.CURVE_D);
+    private static final Encoding BASE_POINT =
+            Encoding.parseHex("5866666666666666666666666666666666666666666666666666666666666666");
     private static final double[] SQRT_MINUS_ONE =
             FieldLanes.createConstant(BigInteger.TWO.modPow(FieldLanes.MODULUS.shiftRight(2), FieldLanes.MODULUS));
 
+    private final FieldPowers powers = new FieldPowers();
     private final double[] numerator = allocate();
     private final double[] denominator = allocate();
     private final double[] base = allocate();
@@ -23,83 +27,99 @@ final class PointDecoder {
     private final double[] second = allocate();
     private final double[] third = allocate();
 
+    private final boolean[] expectedOdd = new boolean[LANES];
+    private int nonCanonicalLanes;
+    private boolean hasHints = true;
+
+    /** The result of {@link #decode}. */
+    final VectorPoint point = new VectorPoint();
+
+    /** Returns the point with {@code encoding} in every lane, or null if there is none. */
+    static @Nullable VectorPoint createPoint(Encoding encoding) {
+        PointDecoder decoder = new PointDecoder();
+        return decoder.decodeInAllLanes(encoding) ? decoder.point : null;
+    }
+
+    static VectorPoint createBasePoint() {
+        return Objects.requireNonNull(createPoint(BASE_POINT));
+    }
+
+    /** Returns whether {@code encoding} is valid. */
+    boolean decodeInAllLanes(Encoding encoding) {
+        for (int lane = 0; lane < LANES; lane++) {
+            setLane(lane, encoding, null);
+        }
+        return decode() == 0;
+    }
+
+    /** Sets one lane's input. The hints save the square root if all lanes have a correct one, and never change a result. */
+    void setLane(int lane, Encoding encoding, @Nullable Encoding xHint) {
+        FieldLanes.set(point.y, lane, encoding);
+        expectedOdd[lane] = (encoding.word3() & 0x80) != 0;
+        nonCanonicalLanes |= PointEncodings.isCanonical(encoding) ? 0 : 1 << lane;
+        if (xHint == null) {
+            hasHints = false;
+        } else {
+            FieldLanes.set(point.x, lane, xHint);
+        }
+    }
+
     /**
-     * Decodes one encoding per lane, each with a y below the modulus. Returns the bit mask of the lanes that are not on the
-     * curve, or whose element of {@code xHints} is wrong; those lanes of {@code result} hold arbitrary field elements. The
-     * hints are used only if every lane has one.
+     * Decodes after {@link #setLane} for every lane. Returns the mask of the lanes whose encoding is not canonical or not
+     * on the curve; those lanes of {@link #point} hold arbitrary field elements.
      */
-    int decode(Encoding[] encodings, @Nullable Encoding[] xHints, VectorPoint result) {
-        boolean hasHints = true;
-        for (int lane = 0; lane < LANES; lane++) {
-            FieldLanes.set(result.y, lane, encodings[lane]);
-            Encoding xHint = xHints[lane];
-            if (xHint == null) {
-                hasHints = false;
-            } else {
-                FieldLanes.set(result.x, lane, xHint);
-            }
+    int decode() {
+        // The curve equation is x^2 = (y^2 - 1) / (d y^2 + 1).
+        square(first, point.y);
+        subtract(numerator, first, VectorPoint.ONE);
+        multiply(denominator, first, VectorPoint.D);
+        add(denominator, denominator, VectorPoint.ONE);
+        int invalidLanes = nonCanonicalLanes;
+        if (!hasHints || selectRoots() != 0) {
+            multiply(base, numerator, denominator);
+            powers.raiseToRootExponent(point.x, base);
+            multiply(point.x, point.x, numerator);
+            invalidLanes |= selectRoots();
         }
-        int invalidLanes = solveForX(result.x, result.y, hasHints);
-        for (int lane = 0; lane < LANES; lane++) {
-            boolean expectedOdd = (encodings[lane].word3() & 0x80) != 0;
-            if (FieldLanes.isOdd(result.x, lane) != expectedOdd) {
-                FieldLanes.negate(result.x, lane);
-                invalidLanes |= FieldLanes.isZero(result.x, lane) ? 1 << lane : 0;
-            }
-        }
-        result.completeAffine();
+        invalidLanes |= selectSigns();
+        point.completeAffine();
+        nonCanonicalLanes = 0;
+        hasHints = true;
         return invalidLanes;
     }
 
-    /** Solves x^2 = (y^2 - 1) / (d y^2 + 1) and returns the mask of the lanes in which the candidate gives no solution. */
-    private int solveForX(double[] x, double[] y, boolean hasCandidate) {
-        square(first, y);
-        subtract(numerator, first, VectorPoint.ONE);
-        multiply(denominator, first, D);
-        add(denominator, denominator, VectorPoint.ONE);
-        if (!hasCandidate) {
-            multiply(base, numerator, denominator);
-            raiseToRootExponent(x);
-            multiply(x, x, numerator);
-        }
+    Encoding getX(int lane) {
+        return FieldLanes.encode(point.x, lane);
+    }
 
-        square(first, x);
+    /** Keeps each x or multiplies it by sqrt(-1). Returns the mask of the lanes in which neither solves the equation. */
+    private int selectRoots() {
+        square(first, point.x);
         multiply(first, first, denominator);
-        add(second, first, numerator);
-        subtract(first, first, numerator);
-        multiply(third, x, SQRT_MINUS_ONE);
+        addAndSubtract(second, first, first, numerator);
+        // Multiplying by 1 restores magnitude 1.
+        multiply(first, first, VectorPoint.ONE);
+        multiply(second, second, VectorPoint.ONE);
+        multiply(third, point.x, SQRT_MINUS_ONE);
         int invalidLanes = 0;
         for (int lane = 0; lane < LANES; lane++) {
-            if (FieldLanes.isZero(first, lane)) {
-                continue;
+            if (!FieldLanes.isZero(first, lane)) {
+                FieldLanes.copy(point.x, third, lane);
+                invalidLanes |= FieldLanes.isZero(second, lane) ? 0 : 1 << lane;
             }
-            FieldLanes.copy(x, third, lane);
-            invalidLanes |= FieldLanes.isZero(second, lane) ? 0 : 1 << lane;
         }
         return invalidLanes;
     }
 
-    /** Computes base^(2^252 - 3). Each comment gives the n for which the line's result is base^(2^n - 1). */
-    private void raiseToRootExponent(double[] result) {
-        squareThenMultiply(first, base, 1, base); // 2
-        squareThenMultiply(second, first, 2, first); // 4
-        squareThenMultiply(first, second, 1, base); // 5
-        squareThenMultiply(second, first, 5, first); // 10
-        squareThenMultiply(first, second, 10, second); // 20
-        squareThenMultiply(third, first, 20, first); // 40
-        squareThenMultiply(first, third, 10, second); // 50
-        squareThenMultiply(second, first, 50, first); // 100
-        squareThenMultiply(third, second, 100, second); // 200
-        squareThenMultiply(second, third, 50, first); // 250
-        squareThenMultiply(result, second, 2, base);
-    }
-
-    /** {@code result} must not alias {@code factor}. */
-    private void squareThenMultiply(double[] result, double[] value, int squaringCount, double[] factor) {
-        square(result, value);
-        for (int index = 1; index < squaringCount; index++) {
-            square(result, result);
+    /** Returns the mask of the lanes that encode a negative zero. */
+    private int selectSigns() {
+        int invalidLanes = 0;
+        for (int lane = 0; lane < LANES; lane++) {
+            if (FieldLanes.isOdd(point.x, lane) != expectedOdd[lane]) {
+                FieldLanes.negate(point.x, lane);
+                invalidLanes |= FieldLanes.isZero(point.x, lane) ? 1 << lane : 0;
+            }
         }
-        multiply(result, result, factor);
+        return invalidLanes;
     }
 }

@@ -1,49 +1,67 @@
 package org.signonce.ed25519;
 
+import static org.signonce.ed25519.RowTranspose.loadRows;
+import static org.signonce.ed25519.RowTranspose.storeRow;
 import static org.signonce.ed25519.VectorField.LANES;
-import static org.signonce.ed25519.VectorField.LIMBS;
 
-/** Affine points as addends. Each point's limbs are contiguous, so any lane can load any point from three cache lines. */
+import org.jspecify.annotations.Nullable;
+
+/** Points as addends, stored so that any lane can load any point or its negation. Threads may share a table that they only read. */
 final class PointTable {
-    private static final int ENTRY_LENGTH = 3 * LIMBS;
+    /** Y + X, Y - X, T and -T. Negation swaps the rows within both pairs. */
+    private static final int ROW_BITS = 2;
 
-    private final double[] entries;
-    private final VectorPoint.Addend addend = new VectorPoint.Addend();
+    private final double[] rows;
 
-    PointTable(int capacity) {
-        this.entries = new double[capacity * ENTRY_LENGTH];
+    /** Null in a table of affine points. */
+    private final double @Nullable [] zRows;
+
+    private PointTable(int capacity, double @Nullable [] zRows) {
+        this.rows = RowTranspose.allocateTable(capacity << ROW_BITS);
+        this.zRows = zRows;
     }
 
-    /** Stores the lanes of the affine {@code point} at the indexes from {@code firstIndex} on. */
-    void storePoints(int firstIndex, VectorPoint point) {
-        point.prepareAddend(addend);
+    /** Returns a table for points with Z = 1, whose addition saves one multiplication. */
+    static PointTable createAffine(int capacity) {
+        return new PointTable(capacity, null);
+    }
+
+    static PointTable createProjective(int capacity) {
+        return new PointTable(capacity, RowTranspose.allocateTable(capacity));
+    }
+
+    /** Returns the reference to the point at {@code index}, negated if {@code sign} is negative. */
+    static int getReference(int index, int sign) {
+        return index << ROW_BITS | sign >>> 31;
+    }
+
+    /** Stores each lane of {@code point} at {@code firstIndex + lane * stride}. */
+    void storePoints(int firstIndex, int stride, VectorPoint point) {
+        VectorPoint.Addend addend = zRows == null ? point.prepareAffineAddend() : point.prepareAddend();
         for (int lane = 0; lane < LANES; lane++) {
-            int offset = (firstIndex + lane) * ENTRY_LENGTH;
-            for (int limb = 0; limb < LIMBS; limb++) {
-                entries[offset + limb] = addend.sum()[limb * LANES + lane];
-                entries[offset + LIMBS + limb] = addend.difference()[limb * LANES + lane];
-                entries[offset + 2 * LIMBS + limb] = addend.scaledT()[limb * LANES + lane];
+            int index = firstIndex + lane * stride;
+            int row = index << ROW_BITS;
+            storeRow(rows, row, addend.sum(), lane, 1);
+            storeRow(rows, row + 1, addend.difference(), lane, 1);
+            storeRow(rows, row + 2, addend.scaledT(), lane, 1);
+            storeRow(rows, row + 3, addend.scaledT(), lane, -1);
+            if (zRows != null) {
+                storeRow(zRows, index, addend.twiceZ(), lane, 1);
             }
         }
     }
 
-    /** Loads one point per lane from the {@code references} at {@code start}: an index, or its complement for the negated point. */
-    void loadPoints(int[] references, int start, VectorPoint.Addend result) {
-        double[] sum = result.sum();
-        double[] difference = result.difference();
-        double[] scaledT = result.scaledT();
-        for (int lane = 0; lane < LANES; lane++) {
-            // Negation swaps Y + X with Y - X and negates T. Masks avoid a branch that mispredicts half the time.
-            int negative = references[start + lane] >> 31;
-            int offset = (references[start + lane] ^ negative) * ENTRY_LENGTH;
-            int sumOffset = offset + (negative & LIMBS);
-            int differenceOffset = offset + (~negative & LIMBS);
-            double sign = negative | 1;
-            for (int limb = 0; limb < LIMBS; limb++) {
-                sum[limb * LANES + lane] = entries[sumOffset + limb];
-                difference[limb * LANES + lane] = entries[differenceOffset + limb];
-                scaledT[limb * LANES + lane] = entries[offset + 2 * LIMBS + limb] * sign;
-            }
+    /** Adds the point that {@code references[start + lane]} names to each lane of {@code total}. */
+    void addPoints(VectorPoint total, int[] references, int start) {
+        VectorPoint.Addend addend = total.addend;
+        loadRows(addend.sum(), rows, references, start, 0, 0);
+        loadRows(addend.difference(), rows, references, start, 1, 0);
+        loadRows(addend.scaledT(), rows, references, start, 2, 0);
+        if (zRows == null) {
+            total.addAffinePoint(addend);
+        } else {
+            loadRows(addend.twiceZ(), zRows, references, start, 0, ROW_BITS);
+            total.addPoint(addend);
         }
     }
 }

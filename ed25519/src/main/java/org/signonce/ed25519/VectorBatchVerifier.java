@@ -2,171 +2,130 @@ package org.signonce.ed25519;
 
 import static org.signonce.ed25519.VectorField.LANES;
 
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Proves many Ed25519 signatures valid at once, by checking
+ * Verifies many Ed25519 signatures at once, by checking
  *
  * <pre>[8](sum(z * R) + sum(z * k * A) - sum(z * S) * B) = 0</pre>
  *
- * with secret random 128-bit weights z. A set that holds an invalid signature passes with probability 2^-128. A set that
- * fails is halved, so that few valid signatures stay unproven. Not thread-safe.
+ * with secret random 128-bit weights z. A set that holds an invalid signature passes with probability 2^-128. If the whole
+ * batch fails, small groups are checked, and then each member of the groups that fail. So no signature takes part in more
+ * than three equations, whatever the others are. Not thread-safe.
  */
 public final class VectorBatchVerifier {
     /** A batch of a multiple of this size wastes no vector lane. */
     public static final int LANE_COUNT = LANES;
 
-    /** The points of this many signatures (300 kB) fit in a second-level cache. */
+    /** The points of this many signatures (400 kB) fit in a second-level cache. */
     public static final int MAX_BATCH_SIZE = 1024;
 
-    /** A failed set of at most this size is left to single verification. */
-    public static final int MAX_UNPROVEN_SIZE = 12;
+    /** Up to this size, one equation per lane costs no more than one for the whole batch. */
+    private static final int MAX_SMALL_BATCH_SIZE = LANES;
 
-    private static final Encoding BASE_POINT =
-            Encoding.parseHex("5866666666666666666666666666666666666666666666666666666666666666");
-    private static final int BASE_POINT_INDEX = 2 * MAX_BATCH_SIZE;
-    private static final int WEIGHT_BYTES = 16;
+    /** The weight of the latest batch in {@link #failureRate}. */
+    private static final double FAILURE_SMOOTHING = 0.125;
 
-    /** A well-formed signature's share of the equation; {@code baseScalar} is z * S. */
-    private record Equation(int index, BucketSum.Term commitment, BucketSum.Term key, long[] baseScalar) {}
+    private final RandomWords random = new RandomWords();
+    private final ScalarHasher hasher = new ScalarHasher();
+    private final PointDecoder commitments = new PointDecoder();
+    private final PointDecoder keys = new PointDecoder();
+    private final Terms terms = new Terms(MAX_BATCH_SIZE);
+    private final BucketSum bucketSum = new BucketSum(terms, MAX_BATCH_SIZE);
+    private final LaneSums laneSums = new LaneSums(terms);
 
-    private final SecureRandom random;
-    private final MessageDigest sha512;
-    private final PointDecoder decoder = new PointDecoder();
-    private final VectorPoint commitments = new VectorPoint();
-    private final VectorPoint keys = new VectorPoint();
-    private final Encoding[] commitmentEncodings = new Encoding[LANES];
-    private final Encoding[] keyEncodings = new Encoding[LANES];
-    private final @Nullable Encoding[] commitmentHints = new Encoding[LANES];
-    private final @Nullable Encoding[] keyHints = new Encoding[LANES];
-    private final PointTable points = new PointTable(BASE_POINT_INDEX + LANES);
-    private final BucketSum bucketSum = new BucketSum(points);
+    /** The first {@link #undecidedCount} are the indexes of the well-formed signatures that are not yet proven valid. */
+    private final int[] undecided = new int[MAX_BATCH_SIZE];
 
-    public VectorBatchVerifier() {
-        try {
-            // The default generator serializes all threads of the process on one lock.
-            random = SecureRandom.getInstance("DRBG");
-            sha512 = MessageDigest.getInstance("SHA-512", "SUN");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("the JDK lacks DRBG or SHA-512", e);
-        }
-        Arrays.fill(keyEncodings, BASE_POINT);
-        decoder.decode(keyEncodings, keyHints, keys);
-        points.storePoints(BASE_POINT_INDEX, keys);
-    }
+    private int undecidedCount;
 
-    /** Returns true for each signature that is proven valid. False means invalid, or close to an invalid one. */
-    public boolean[] proveValid(List<? extends BatchEntry> signatures) {
-        return proveValid(signatures, (_, _, _) -> {});
+    /** The moving share of batches with a failed equation. */
+    private double failureRate;
+
+    /** Returns for each signature whether it is valid. */
+    public boolean[] verify(List<? extends BatchEntry> signatures) {
+        return verify(signatures, (_, _, _) -> {});
     }
 
     /** Also passes a hint, with its index, for each well-formed signature that came without one. */
-    public boolean[] proveValid(List<? extends BatchEntry> signatures, HintConsumer hintConsumer) {
+    public boolean[] verify(List<? extends BatchEntry> signatures, HintConsumer hintConsumer) {
         if (signatures.isEmpty() || signatures.size() > MAX_BATCH_SIZE) {
             throw new IllegalArgumentException(
                     "signature count must be in [1, %d], got %d".formatted(MAX_BATCH_SIZE, signatures.size()));
         }
-        byte[] weights = new byte[signatures.size() * WEIGHT_BYTES];
-        random.nextBytes(weights);
-        List<Equation> equations = new ArrayList<>(signatures.size());
-        for (int first = 0; first < signatures.size(); first += LANES) {
-            int invalidLanes = loadPoints(signatures, first);
-            for (int lane = 0; lane < Math.min(LANES, signatures.size() - first); lane++) {
-                if ((invalidLanes >> lane & 1) == 0) {
-                    BatchEntry entry = signatures.get(first + lane);
-                    addEquation(entry, first + lane, weights, equations);
+        BatchEntry[] entries = signatures.toArray(new BatchEntry[0]);
+        long[] weights = random.drawWords(2 * entries.length);
+        undecidedCount = 0;
+        for (int first = 0; first < entries.length; first += LANES) {
+            int invalidLanes = loadPoints(entries, first);
+            for (int lane = 0; lane < Math.min(LANES, entries.length - first); lane++) {
+                BatchEntry entry = entries[first + lane];
+                if ((invalidLanes >> lane & 1) == 0 && Scalars.isCanonical(entry.getScalar())) {
+                    addSignature(entry, first + lane, weights);
                     if (entry.getKeyHint() == null) {
-                        hintConsumer.acceptHint(
-                                first + lane, FieldLanes.encode(keys.x, lane), FieldLanes.encode(commitments.x, lane));
+                        hintConsumer.acceptHint(first + lane, keys.getX(lane), commitments.getX(lane));
                     }
                 }
             }
         }
-        boolean[] proven = new boolean[signatures.size()];
-        if (!tryProve(equations, proven)) {
-            proveHalves(equations, proven);
-        }
-        return proven;
+        return checkEquations(entries.length);
     }
 
     /** Decodes the points of the {@code LANES} signatures from {@code first} on, and returns the mask of those that fail. */
-    private int loadPoints(List<? extends BatchEntry> signatures, int first) {
+    private int loadPoints(BatchEntry[] entries, int first) {
         for (int lane = 0; lane < LANES; lane++) {
-            BatchEntry entry = signatures.get(Math.min(first + lane, signatures.size() - 1));
-            commitmentEncodings[lane] = entry.getCommitment();
-            keyEncodings[lane] = entry.getKeyPoint();
-            commitmentHints[lane] = entry.getCommitmentHint();
-            keyHints[lane] = entry.getKeyHint();
+            BatchEntry entry = entries[Math.min(first + lane, entries.length - 1)];
+            commitments.setLane(lane, entry.getCommitment(), entry.getCommitmentHint());
+            keys.setLane(lane, entry.getKeyPoint(), entry.getKeyHint());
         }
-        int invalidLanes = decoder.decode(commitmentEncodings, commitmentHints, commitments)
-                | decoder.decode(keyEncodings, keyHints, keys);
-        points.storePoints(first, commitments);
-        points.storePoints(MAX_BATCH_SIZE + first, keys);
+        int invalidLanes = commitments.decode() | keys.decode();
+        terms.setPoints(first, commitments.point, keys.point);
         return invalidLanes;
     }
 
-    /** Adds nothing if the signature is not canonical. */
-    private void addEquation(BatchEntry entry, int index, byte[] weights, List<Equation> equations) {
-        byte[] scalar = new byte[Encoding.BYTES];
-        entry.getScalar().copyTo(scalar, 0);
-        if (PointEncodings.isCanonical(entry.getCommitment()) && Scalars.isCanonical(scalar)) {
-            long[] weight = Scalars.parseSigned(weights, index * WEIGHT_BYTES, WEIGHT_BYTES);
-            long[] keyScalar = Scalars.reduce(Scalars.multiply(computeChallenge(entry), weight));
-            equations.add(new Equation(
-                    index,
-                    new BucketSum.Term(index, weight, WEIGHT_BYTES * Byte.SIZE),
-                    new BucketSum.Term(MAX_BATCH_SIZE + index, keyScalar, Scalars.REDUCED_BITS),
-                    Scalars.multiply(Scalars.parse(scalar, 0, Encoding.BYTES), weight)));
-        }
+    private void addSignature(BatchEntry entry, int index, long[] weights) {
+        terms.setScalars(
+                index,
+                weights[2 * index],
+                weights[2 * index + 1],
+                hasher.computeChallenge(entry.getCommitment(), entry.getKeyPoint(), entry.getMessage()),
+                entry.getScalar());
+        undecided[undecidedCount++] = index;
     }
 
-    private long[] computeChallenge(BatchEntry entry) {
-        byte[] input = new byte[3 * Encoding.BYTES];
-        entry.getCommitment().copyTo(input, 0);
-        entry.getKeyPoint().copyTo(input, Encoding.BYTES);
-        entry.getMessage().copyTo(input, 2 * Encoding.BYTES);
-        return Scalars.parse(sha512.digest(input), 0, 2 * Encoding.BYTES);
-    }
-
-    private void proveHalves(List<Equation> failed, boolean[] proven) {
-        if (failed.size() <= MAX_UNPROVEN_SIZE) {
-            return;
-        }
-        List<Equation> lower = failed.subList(0, failed.size() / 2);
-        List<Equation> upper = failed.subList(lower.size(), failed.size());
-        boolean isLowerValid = tryProve(lower, proven);
-        if (!isLowerValid) {
-            proveHalves(lower, proven);
-        }
-        if (isLowerValid || !tryProve(upper, proven)) {
-            proveHalves(upper, proven);
-        }
-    }
-
-    /** Marks all of {@code equations} as {@code proven} if their sum holds, and returns whether it does. */
-    private boolean tryProve(List<Equation> equations, boolean[] proven) {
-        if (equations.isEmpty()) {
-            return true;
-        }
-        List<BucketSum.Term> terms = new ArrayList<>(2 * equations.size() + 1);
-        long[] baseScalar = new long[equations.getFirst().baseScalar.length];
-        for (Equation equation : equations) {
-            terms.add(equation.commitment);
-            terms.add(equation.key);
-            for (int limb = 0; limb < baseScalar.length; limb++) {
-                baseScalar[limb] -= equation.baseScalar[limb];
+    private boolean[] checkEquations(int signatureCount) {
+        boolean[] valid = new boolean[signatureCount];
+        // The equation of the whole batch costs half as much as those of the groups, so it pays if it holds half the
+        // time.
+        if (undecidedCount > MAX_SMALL_BATCH_SIZE
+                && failureRate < 0.5
+                && bucketSum.checkEquation(undecided, undecidedCount)) {
+            while (undecidedCount > 0) {
+                valid[undecided[--undecidedCount]] = true;
             }
         }
-        terms.add(
-                new BucketSum.Term(BASE_POINT_INDEX, Scalars.reduce(Scalars.carry(baseScalar)), Scalars.REDUCED_BITS));
-        boolean isValid = bucketSum.hasSmallOrder(terms);
-        equations.forEach(equation -> proven[equation.index] = isValid);
-        return isValid;
+        checkGroups(LaneSums.MAX_GROUP_SIZE, valid);
+        failureRate += FAILURE_SMOOTHING * (Math.min(undecidedCount, 1) - failureRate);
+        checkGroups(1, valid);
+        return valid;
+    }
+
+    /** Marks the members of the groups that pass as {@code valid}. Those of a failed group of several stay undecided. */
+    private void checkGroups(int maxGroupSize, boolean[] valid) {
+        int count = undecidedCount;
+        undecidedCount = 0;
+        for (int start = 0, end; start < count; start = end) {
+            int remainingPassCount = Math.ceilDiv(count - start, maxGroupSize * LANES);
+            int groupSize = Math.ceilDiv(count - start, remainingPassCount * LANES);
+            end = Math.min(start + groupSize * LANES, count);
+            int validLanes = laneSums.checkEquations(undecided, start, end, groupSize);
+            for (int position = start; position < end; position++) {
+                if ((validLanes >> ((position - start) / groupSize) & 1) == 1) {
+                    valid[undecided[position]] = true;
+                } else if (groupSize > 1) {
+                    undecided[undecidedCount++] = undecided[position];
+                }
+            }
+        }
     }
 }

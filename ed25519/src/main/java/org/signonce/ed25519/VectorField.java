@@ -20,7 +20,7 @@ import jdk.incubator.vector.VectorSpecies;
  * allocated on the heap. Results may alias operands.
  */
 final class VectorField {
-    private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
 
     static final int LANES = SPECIES.length();
     static final int LIMBS = 6;
@@ -74,6 +74,15 @@ final class VectorField {
             DoubleVector.fromArray(SPECIES, left, index)
                     .sub(DoubleVector.fromArray(SPECIES, right, index))
                     .intoArray(result, index);
+        }
+    }
+
+    static void addAndSubtract(double[] sum, double[] difference, double[] left, double[] right) {
+        for (int index = 0; index < LIMBS * LANES; index += LANES) {
+            DoubleVector leftLimb = DoubleVector.fromArray(SPECIES, left, index);
+            DoubleVector rightLimb = DoubleVector.fromArray(SPECIES, right, index);
+            leftLimb.add(rightLimb).intoArray(sum, index);
+            leftLimb.sub(rightLimb).intoArray(difference, index);
         }
     }
 

@@ -1,6 +1,9 @@
 package org.signonce.ed25519;
 
+import static org.signonce.ed25519.VectorField.LANES;
+import static org.signonce.ed25519.VectorField.LIMBS;
 import static org.signonce.ed25519.VectorField.add;
+import static org.signonce.ed25519.VectorField.addAndSubtract;
 import static org.signonce.ed25519.VectorField.allocate;
 import static org.signonce.ed25519.VectorField.copy;
 import static org.signonce.ed25519.VectorField.multiply;
@@ -18,7 +21,14 @@ final class VectorPoint {
     static final BigInteger CURVE_D =
             BigInteger.valueOf(-121665).multiply(BigInteger.valueOf(121666).modInverse(FieldLanes.MODULUS));
     static final double[] ONE = FieldLanes.createConstant(BigInteger.ONE);
+    static final double[] D = FieldLanes.createConstant(CURVE_D);
     private static final double[] TWICE_D = FieldLanes.createConstant(CURVE_D.shiftLeft(1));
+    private static final double[] HALF = FieldLanes.createConstant(BigInteger.TWO.modInverse(FieldLanes.MODULUS));
+    private static final int COFACTOR_BITS = 3;
+    private static final int ELEMENT_LENGTH = LIMBS * LANES;
+
+    /** The length of an array for {@link #saveLane}. */
+    static final int SAVED_LENGTH = 4 * ELEMENT_LENGTH;
 
     /** A point prepared as the second operand of an addition: Y + X, Y - X, 2Z and 2dT, of magnitude at most 2. */
     record Addend(double[] sum, double[] difference, double[] twiceZ, double[] scaledT) {
@@ -31,6 +41,9 @@ final class VectorPoint {
     final double[] y = allocate();
     final double[] z = allocate();
     final double[] t = allocate();
+
+    /** A buffer for this point as an addend, or for a point that is about to be added to it. */
+    final Addend addend = new Addend();
 
     private final double[] e = allocate();
     private final double[] f = allocate();
@@ -50,44 +63,52 @@ final class VectorPoint {
         multiply(t, x, y);
     }
 
-    void prepareAddend(Addend result) {
-        add(result.sum, y, x);
-        subtract(result.difference, y, x);
-        add(result.twiceZ, z, z);
-        multiply(result.scaledT, t, TWICE_D);
+    Addend prepareAddend() {
+        addAndSubtract(addend.sum, addend.difference, y, x);
+        add(addend.twiceZ, z, z);
+        multiply(addend.scaledT, t, TWICE_D);
+        return addend;
     }
 
-    void copyLane(int lane, VectorPoint source, int sourceLane) {
-        for (int offset = 0; offset < x.length; offset += VectorField.LANES) {
-            x[offset + lane] = source.x[offset + sourceLane];
-            y[offset + lane] = source.y[offset + sourceLane];
-            z[offset + lane] = source.z[offset + sourceLane];
-            t[offset + lane] = source.t[offset + sourceLane];
+    /** Requires Z = 1. The result is scaled so that its {@code twiceZ} is 1, and that element is not written. */
+    Addend prepareAffineAddend() {
+        addAndSubtract(h, e, y, x);
+        multiply(addend.sum, h, HALF);
+        multiply(addend.difference, e, HALF);
+        multiply(addend.scaledT, t, D);
+        return addend;
+    }
+
+    /** Copies one lane's coordinates to {@code savedLane} of {@code saved}. */
+    void saveLane(int lane, double[] saved, int savedLane) {
+        for (int offset = 0; offset < ELEMENT_LENGTH; offset += LANES) {
+            saved[offset + savedLane] = x[offset + lane];
+            saved[ELEMENT_LENGTH + offset + savedLane] = y[offset + lane];
+            saved[2 * ELEMENT_LENGTH + offset + savedLane] = z[offset + lane];
+            saved[3 * ELEMENT_LENGTH + offset + savedLane] = t[offset + lane];
         }
+    }
+
+    void restoreLanes(double[] saved) {
+        System.arraycopy(saved, 0, x, 0, ELEMENT_LENGTH);
+        System.arraycopy(saved, ELEMENT_LENGTH, y, 0, ELEMENT_LENGTH);
+        System.arraycopy(saved, 2 * ELEMENT_LENGTH, z, 0, ELEMENT_LENGTH);
+        System.arraycopy(saved, 3 * ELEMENT_LENGTH, t, 0, ELEMENT_LENGTH);
     }
 
     void addPoint(Addend other) {
         multiply(z, z, other.twiceZ);
-        completeAddition(other);
+        addAffinePoint(other);
     }
 
-    /** Adds a point with Z = 1, without reading its {@code twiceZ}. */
+    /** Adds a point whose {@code twiceZ} is 1, without reading that element. */
     void addAffinePoint(Addend other) {
-        add(z, z, z);
-        completeAddition(other);
-    }
-
-    /** {@link #z} holds twice the product of both Z, of magnitude at most 2. */
-    private void completeAddition(Addend other) {
-        subtract(e, y, x);
-        add(h, y, x);
-        multiply(x, e, other.difference);
+        addAndSubtract(h, e, y, x);
         multiply(y, h, other.sum);
+        multiply(x, e, other.difference);
         multiply(t, t, other.scaledT);
-        subtract(e, y, x);
-        add(h, y, x);
-        subtract(f, z, t);
-        add(g, z, t);
+        addAndSubtract(h, e, y, x);
+        addAndSubtract(g, f, z, t);
         multiplyTerms(true);
     }
 
@@ -99,10 +120,9 @@ final class VectorPoint {
             square(y, y);
             square(z, z);
             square(e, e);
-            add(h, x, y);
-            subtract(g, x, y);
-            subtract(e, h, e);
+            addAndSubtract(h, g, x, y);
             add(f, z, z);
+            subtract(e, h, e);
             add(f, f, g);
             // The magnitudes are 3 for e and 4 for f. A doubling does not read t.
             multiplyTerms(remaining == 1);
@@ -110,16 +130,38 @@ final class VectorPoint {
     }
 
     private void multiplyTerms(boolean needsT) {
-        multiply(x, e, f);
-        multiply(y, g, h);
-        multiply(z, f, g);
         if (needsT) {
             multiply(t, e, h);
         }
+        multiply(y, g, h);
+        multiply(x, e, f);
+        multiply(z, f, g);
     }
 
-    boolean isIdentity(int lane) {
+    /** Leaves in lane 0 the sum of each lane times 2^({@code lane * bitsPerLane}), and overwrites {@code buffer}. */
+    void sumLanes(int bitsPerLane, VectorPoint buffer) {
+        double[] saved = new double[SAVED_LENGTH];
+        for (int width = LANES / 2; width > 0; width /= 2) {
+            for (int lane = 0; lane < width; lane++) {
+                saveLane(width + lane, saved, lane);
+            }
+            buffer.restoreLanes(saved);
+            buffer.doubleRepeatedly(width * bitsPerLane);
+            addPoint(buffer.prepareAddend());
+        }
+    }
+
+    /** Multiplies by the cofactor, and returns the mask of the lanes that then hold the identity. */
+    int getSmallOrderLanes() {
+        doubleRepeatedly(COFACTOR_BITS);
         subtract(e, y, z);
-        return FieldLanes.isZero(x, lane) && FieldLanes.isZero(e, lane) && !FieldLanes.isZero(z, lane);
+        multiply(e, e, ONE);
+        int lanes = 0;
+        for (int lane = 0; lane < LANES; lane++) {
+            if (FieldLanes.isZero(x, lane) && FieldLanes.isZero(e, lane) && !FieldLanes.isZero(z, lane)) {
+                lanes |= 1 << lane;
+            }
+        }
+        return lanes;
     }
 }

@@ -1,10 +1,10 @@
 package org.signonce.ed25519;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -34,43 +34,62 @@ class ScalarsTest {
         return reversed;
     }
 
-    private static byte[] encodeLittleEndian(BigInteger value) {
-        return Arrays.copyOf(reverseBytes(value.toByteArray()), Encoding.BYTES);
+    private static Encoding encodeLittleEndian(BigInteger value) {
+        return Encoding.parseHex(
+                HexFormat.of().formatHex(Arrays.copyOf(reverseBytes(value.toByteArray()), Encoding.BYTES)));
     }
 
-    private static BigInteger sumDigits(long[] value, int digitBits, int bitCount) {
-        short[] digits = new short[Math.ceilDiv(bitCount, digitBits)];
-        Scalars.writeDigits(value, digitBits, digits.length, digits, 0, 1);
+    private static long[] parseLimbs(byte[] bytes) {
+        return Scalars.fromWords(Scalars.parseWords(bytes));
+    }
+
+    private static BigInteger parseUnsigned(byte[] bytes) {
+        return new BigInteger(1, reverseBytes(bytes));
+    }
+
+    /** Adds up the digits of windows of random widths. */
+    private BigInteger sumDigits(long[] words, int bitCount) {
         BigInteger sum = BigInteger.ZERO;
-        for (int index = digits.length - 1; index >= 0; index--) {
-            assertThat(Math.abs(digits[index])).isLessThanOrEqualTo(1 << (digitBits - 1));
-            sum = sum.shiftLeft(digitBits).add(BigInteger.valueOf(digits[index]));
+        for (int firstBit = 0, digitBits; firstBit < bitCount; firstBit += digitBits) {
+            digitBits = Math.min(random.nextInt(1, 9), bitCount - firstBit);
+            int digit = Scalars.getDigit(words, 0, firstBit, digitBits);
+            assertThat(Math.abs(digit)).isLessThanOrEqualTo(1 << (digitBits - 1));
+            sum = sum.add(BigInteger.valueOf(digit).shiftLeft(firstBit));
         }
         return sum;
     }
 
     @Test
     void digitsOfWeightsAndReducedProductsHaveTheExpectedValue() {
+        long[] words = new long[Scalars.WORD_COUNT];
         for (int round = 0; round < 10_000; round++) {
-            byte[] challenge = drawBytes(round % 2 == 0 ? 64 : 32);
+            byte[] value = drawBytes(Long.BYTES * random.nextInt(4, 9));
             byte[] weight = drawBytes(16);
-            int digitBits = random.nextInt(3, 9);
             BigInteger expectedWeight = new BigInteger(reverseBytes(weight));
-            long[] weightLimbs = Scalars.parseSigned(weight, 0, weight.length);
-            long[] product =
-                    Scalars.reduce(Scalars.multiply(Scalars.parse(challenge, 0, challenge.length), weightLimbs));
+            long[] weightWords = Scalars.parseWords(weight);
 
-            assertThat(sumDigits(weightLimbs, digitBits, 128)).isEqualTo(expectedWeight);
-            assertThat(sumDigits(product, digitBits, Scalars.REDUCED_BITS).mod(ORDER))
-                    .isEqualTo(new BigInteger(1, reverseBytes(challenge))
-                            .multiply(expectedWeight)
-                            .mod(ORDER));
+            Scalars.writeShortWords(weightWords[0], weightWords[1], words, 0);
+            assertThat(sumDigits(words, Scalars.SHORT_BITS)).isEqualTo(expectedWeight);
+
+            long[] product =
+                    Scalars.multiplyShort(parseLimbs(value), Scalars.createShort(weightWords[0], weightWords[1]));
+            Scalars.writeWords(Scalars.reduce(product), words, 0);
+            assertThat(sumDigits(words, Scalars.BITS).mod(ORDER))
+                    .isEqualTo(parseUnsigned(value).multiply(expectedWeight).mod(ORDER));
         }
     }
 
     @Test
-    void refusesTooFewDigits() {
-        assertThatThrownBy(() -> sumDigits(new long[] {1 << 20}, 8, 16)).hasMessageContaining("does not fit");
+    void encodesTheCanonicalResultOfMultiplyAdd() {
+        for (int round = 0; round < 10_000; round++) {
+            byte[] left = drawBytes(64);
+            byte[] right = drawBytes(32);
+            byte[] addend = drawBytes(32);
+            long[] sum = Scalars.multiplyAdd(Scalars.reduce(parseLimbs(left)), parseLimbs(right), parseLimbs(addend));
+            BigInteger expected =
+                    parseUnsigned(left).multiply(parseUnsigned(right)).add(parseUnsigned(addend));
+            assertThat(Scalars.encode(Scalars.reduce(sum))).isEqualTo(encodeLittleEndian(expected.mod(ORDER)));
+        }
     }
 
     @Test

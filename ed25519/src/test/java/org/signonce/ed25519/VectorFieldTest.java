@@ -73,13 +73,29 @@ class VectorFieldTest {
     }
 
     @Test
+    void readsLanesOfMagnitudeOneWhoseUpperLimbsAreSmall() {
+        for (int trial = 0; trial < 10_000; trial++) {
+            double[] element = createElement(1);
+            for (int limb = random.nextInt(LIMBS + 1); limb < LIMBS; limb++) {
+                element[limb * LANES] = -Math.scalb((double) random.nextInt(-1, 2), getExponent(limb));
+            }
+            BigInteger expected = evaluate(element, 0).mod(MODULUS);
+            assertThat(evaluateCanonical(element, 0)).isEqualTo(expected);
+            assertThat(FieldLanes.isZero(element, 0)).isEqualTo(expected.signum() == 0);
+            assertThat(FieldLanes.isOdd(element, 0)).isEqualTo(expected.testBit(0));
+        }
+    }
+
+    @Test
     void reducesValuesAroundTheModulus() {
         for (int excess = -20; excess < 40; excess++) {
             double[] element = VectorField.allocate();
             element[(LIMBS - 1) * LANES] = 0x1p255;
             element[0] = excess - 19;
+            VectorField.multiply(element, element, VectorPoint.ONE);
             assertThat(evaluateCanonical(element, 0))
                     .isEqualTo(BigInteger.valueOf(excess).mod(MODULUS));
+            assertThat(FieldLanes.isZero(element, 0)).isEqualTo(excess == 0);
         }
     }
 }

@@ -35,7 +35,7 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
         return fromBytes(Hex.parse("hash", hex, BYTES), 0);
     }
 
-    static Hash copyOf(Encoding encoding) {
+    public static Hash copyOf(Encoding encoding) {
         return new Hash(encoding.word0(), encoding.word1(), encoding.word2(), encoding.word3());
     }
 

@@ -9,7 +9,7 @@ import org.signonce.ed25519.VectorBatchVerifier;
 /** Verifies many signatures together. Each result equals that of {@link PublicKey#verify}. Not thread-safe. */
 public final class SignatureBatch {
     /** Below this size, the doublings that a batch shares cost more than single verifications. */
-    private static final int MIN_VECTOR_BATCH_SIZE = 6;
+    private static final int MIN_VECTOR_BATCH_SIZE = 4;
 
     private static final ThreadLocal<VectorBatchVerifier> VERIFIER =
             ThreadLocal.withInitial(() -> new VectorBatchVerifier());
@@ -18,7 +18,7 @@ public final class SignatureBatch {
 
     /** Returns whether this process has measured vector verification to be faster, and uses it. */
     public static boolean isVectorized() {
-        return VectorWarmUp.isComplete();
+        return VectorWarmUp.isEnabled();
     }
 
     /** Adds a signature and returns its index in the result of {@link #verify}. */
@@ -42,30 +42,28 @@ public final class SignatureBatch {
     /** Also passes each hint that the verification happens to compute, with the index of its signature. */
     public boolean[] verify(ObjIntConsumer<SignatureHint> hintConsumer) {
         boolean[] valid = new boolean[entries.size()];
-        if (valid.length >= MIN_VECTOR_BATCH_SIZE) {
-            VectorWarmUp.recordDemand(valid.length);
-            if (isVectorized()) {
-                proveValid(valid, hintConsumer);
-            }
+        if (valid.length >= MIN_VECTOR_BATCH_SIZE && SignatureSupport.requestVectorCode(valid.length)) {
+            verifyInChunks(valid, hintConsumer);
+            return valid;
         }
         for (int index = 0; index < valid.length; index++) {
-            valid[index] = valid[index] || entries.get(index).verify();
+            valid[index] = entries.get(index).verify();
         }
         return valid;
     }
 
-    private void proveValid(boolean[] proven, ObjIntConsumer<SignatureHint> hintConsumer) {
-        int chunkCount = Math.ceilDiv(proven.length, VectorBatchVerifier.MAX_BATCH_SIZE);
-        int chunkSize = Math.ceilDiv(proven.length, chunkCount * VectorBatchVerifier.LANE_COUNT)
+    private void verifyInChunks(boolean[] valid, ObjIntConsumer<SignatureHint> hintConsumer) {
+        int chunkCount = Math.ceilDiv(valid.length, VectorBatchVerifier.MAX_BATCH_SIZE);
+        int chunkSize = Math.ceilDiv(valid.length, chunkCount * VectorBatchVerifier.LANE_COUNT)
                 * VectorBatchVerifier.LANE_COUNT;
-        for (int start = 0; start < proven.length; start += chunkSize) {
+        for (int start = 0; start < valid.length; start += chunkSize) {
             int firstIndex = start;
             boolean[] chunk = VERIFIER.get()
-                    .proveValid(
-                            entries.subList(start, Math.min(start + chunkSize, proven.length)),
+                    .verify(
+                            entries.subList(start, Math.min(start + chunkSize, valid.length)),
                             (index, keyX, commitmentX) ->
                                     hintConsumer.accept(SignatureHint.of(keyX, commitmentX), firstIndex + index));
-            System.arraycopy(chunk, 0, proven, start, chunk.length);
+            System.arraycopy(chunk, 0, valid, start, chunk.length);
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.signonce.protocol.crypto;
 
 import java.security.PrivateKey;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 public final class SigningKey {
     public static final int SEED_BYTES = 32;
 
+    /** Only a key that has signed this often keeps its native copy, so short-lived keys leave none to the garbage collector. */
+    private static final int MAX_IMPORT_COUNT = 64;
+
     private final byte[] seed;
+    private final AtomicInteger importCount = new AtomicInteger();
     private volatile @Nullable PrivateKey privateKey;
     private volatile @Nullable PublicKey publicKey;
 
@@ -52,12 +57,28 @@ public final class SigningKey {
 
     /** Signs a digest from {@link NetworkId#hash}, which provides the domain separation. */
     public Signature sign(Hash digest) {
+        if (CorrettoEd25519.getLoadingError() != null) {
+            return signWithBouncyCastle(digest);
+        }
         PrivateKey key = privateKey;
-        if (key == null) {
-            key = Ed25519.importPrivateKey(seed);
+        if (key != null) {
+            return CorrettoEd25519.sign(key, digest);
+        }
+        key = CorrettoEd25519.importPrivateKey(seed);
+        Signature signature = CorrettoEd25519.sign(key, digest);
+        if (importCount.incrementAndGet() < MAX_IMPORT_COUNT) {
+            CorrettoEd25519.destroyKey(key);
+        } else {
             privateKey = key;
         }
-        return Ed25519.sign(key, digest);
+        return signature;
+    }
+
+    private Signature signWithBouncyCastle(Hash digest) {
+        byte[] signature = new byte[Signature.BYTES];
+        org.bouncycastle.math.ec.rfc8032.Ed25519.sign(
+                seed, 0, getPublicKey().point().encode(), 0, digest.encode(), 0, Hash.BYTES, signature, 0);
+        return Signature.fromBytes(signature);
     }
 
     @Override

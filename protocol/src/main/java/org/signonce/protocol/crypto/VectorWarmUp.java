@@ -1,37 +1,56 @@
 package org.signonce.protocol.crypto;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.Collections;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import org.signonce.ed25519.VectorBatchVerifier;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ed25519.VectorKernels;
 
 /**
- * Decides whether this process uses {@link VectorBatchVerifier}. Vector API code is hundreds of times slower until the
- * optimizing compiler has compiled it, and stays so without that compiler or without wide vectors. So a background thread
- * runs it until it is measurably faster than single verification. Results never depend on this.
+ * Decides whether this process uses the vector code. That code is hundreds of times slower until the optimizing compiler has
+ * compiled it, and stays so without that compiler or without wide vectors. So a background thread runs it until it is compiled
+ * and measurably faster than single verification. Results never depend on this.
  */
 final class VectorWarmUp {
     /** A process that verifies fewer signatures in batches never pays for the compilation. */
-    private static final long DEMAND_THRESHOLD = 1000;
+    private static final int DEMAND_THRESHOLD = 1000;
 
-    private static final int SAMPLE_SIZE = 32;
-    private static final long FIRST_DELAY_NANOS = 5_000_000L;
-    private static final long LAST_DELAY_NANOS = 600_000_000_000L;
+    private static final long POLL_INTERVAL_NANOS = 20_000_000L;
+    private static final int CALLS_PER_POLL = 500;
 
-    /** The compilation takes the warm-up thread under 1 s of CPU time, on a processor that can profit from it. */
+    /** The warm-up thread needs under 1 s of CPU time on a processor that can profit from it. */
     private static final long CPU_BUDGET_NANOS = 4_000_000_000L;
 
-    private static final AtomicLong DEMAND = new AtomicLong();
+    private static final long MAX_DELAY_NANOS = 600_000_000_000L;
 
-    private static volatile boolean complete;
+    /** Enough rounds for the code that runs once per signature to reach the optimizing compiler. */
+    private static final int ROUND_COUNT = 16;
+
+    private static final AtomicLong DEMAND = new AtomicLong();
+    private static final CountDownLatch FINISHED = new CountDownLatch(1);
+
+    private static volatile boolean enabled;
+    private static volatile String disabledReason =
+            "the vector code is not compiled yet, or is no faster on this processor";
+
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private long delayNanos = POLL_INTERVAL_NANOS;
 
     private VectorWarmUp() {}
 
-    static boolean isComplete() {
-        return complete;
+    static boolean isEnabled() {
+        return enabled;
+    }
+
+    static @Nullable String getDisabledReason() {
+        return enabled ? null : disabledReason;
     }
 
     static void recordDemand(int signatureCount) {
@@ -39,37 +58,75 @@ final class VectorWarmUp {
             return;
         }
         long previous = DEMAND.getAndAdd(signatureCount);
-        if (previous < DEMAND_THRESHOLD
-                && previous + signatureCount >= DEMAND_THRESHOLD
-                && ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()) {
-            Thread.ofPlatform().daemon().name("vector-warm-up").start(VectorWarmUp::measureUntilFaster);
+        if (previous < DEMAND_THRESHOLD && previous + signatureCount >= DEMAND_THRESHOLD) {
+            Thread.ofPlatform().daemon().name("vector-warm-up").start(VectorWarmUp::runWarmUp);
         }
     }
 
-    private static void measureUntilFaster() {
-        // Without the instruction, each fused multiply-add goes through BigDecimal and one round takes seconds.
-        if (getVmOption("UseFMA").equals("false")
-                || !getVmOption("TieredStopAtLevel").equals("4")) {
-            return;
+    /** Starts the warm-up if necessary, and waits until it ends, exceeds its CPU budget or {@code timeout} passes. */
+    static void awaitCompletion(Duration timeout) {
+        recordDemand(DEMAND_THRESHOLD);
+        try {
+            FINISHED.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
-        SigningKey key = SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]);
-        SignedDigest signature = new SignedDigest(key.getPublicKey(), Hash.ZERO, key.sign(Hash.ZERO));
-        List<SignedDigest> sample = Collections.nCopies(SAMPLE_SIZE, signature);
-        VectorBatchVerifier verifier = new VectorBatchVerifier();
-        long bestSingleNanos = Long.MAX_VALUE;
-        long delayNanos = FIRST_DELAY_NANOS;
-        while (delayNanos < LAST_DELAY_NANOS) {
-            for (SignedDigest entry : sample) {
-                bestSingleNanos = Math.min(bestSingleNanos, measureNanos(entry::verify));
+    }
+
+    private static void runWarmUp() {
+        try {
+            if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) {
+                disabledReason = "the JVM runs without --add-modules=jdk.incubator.vector";
+            } else if (getVmOption("UseFMA").equals("false")) {
+                disabledReason = "the processor has no fused multiply-add instruction";
+            } else if (!getVmOption("TieredStopAtLevel").equals("4")
+                    || getVmOption("UseCompiler").equals("false")) {
+                disabledReason = "-XX:TieredStopAtLevel or -Xint turns the optimizing compiler off";
+            } else {
+                enabled = new VectorWarmUp().compileAndMeasure();
             }
-            if (measureNanos(() -> verifier.proveValid(sample)[0]) < bestSingleNanos * SAMPLE_SIZE * 3 / 4) {
-                complete = true;
-                return;
-            }
-            LockSupport.parkNanos(delayNanos);
-            delayNanos = getNextDelayNanos(
-                    delayNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+        } finally {
+            FINISHED.countDown();
         }
+    }
+
+    private boolean compileAndMeasure() {
+        List<Runnable> pendingKernels = new ArrayList<>(new VectorKernels().getKernels());
+        while (!pendingKernels.isEmpty()) {
+            if (!pendingKernels.removeIf(this::isCompiled) && !waitForCompiler()) {
+                return false;
+            }
+        }
+        WarmUpWorkload workload = new WarmUpWorkload();
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            workload.verifySampleAsBatch();
+            workload.verifyAllVariants();
+        }
+        while (measureCpuNanos(workload::verifySampleAsBatch) > measureCpuNanos(workload::verifySampleSingly) * 3 / 4) {
+            if (!waitForCompiler()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Each vector is an object until the optimizing compiler removes it, so this test needs no clock. */
+    private boolean isCompiled(Runnable kernel) {
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        for (int index = 0; index < CALLS_PER_POLL; index++) {
+            kernel.run();
+        }
+        return threads.getCurrentThreadAllocatedBytes() - startBytes < CALLS_PER_POLL;
+    }
+
+    /** Returns false once it is time to give up. */
+    private boolean waitForCompiler() {
+        LockSupport.parkNanos(delayNanos);
+        delayNanos = getNextDelayNanos(delayNanos, threads.getCurrentThreadCpuTime());
+        if (delayNanos > POLL_INTERVAL_NANOS) {
+            FINISHED.countDown();
+        }
+        return delayNanos < MAX_DELAY_NANOS;
     }
 
     /**
@@ -86,11 +143,9 @@ final class VectorWarmUp {
                 .getValue();
     }
 
-    private static long measureNanos(java.util.function.BooleanSupplier verification) {
-        long startNanos = System.nanoTime();
-        if (!verification.getAsBoolean()) {
-            throw new IllegalStateException("a valid sample signature failed verification");
-        }
-        return System.nanoTime() - startNanos;
+    private long measureCpuNanos(Runnable verification) {
+        long startNanos = threads.getCurrentThreadCpuTime();
+        verification.run();
+        return threads.getCurrentThreadCpuTime() - startNanos;
     }
 }

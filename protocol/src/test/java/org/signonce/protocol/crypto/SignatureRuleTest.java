@@ -12,7 +12,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.ed25519.FixedKeyVerifier;
+import org.signonce.ed25519.FixedPointTable;
+import org.signonce.ed25519.VariableTimeSigner;
 import org.signonce.ed25519.VectorBatchVerifier;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.ReferenceCurve.Point;
@@ -23,6 +29,20 @@ class SignatureRuleTest {
 
     private final Random random = new Random(25519);
     private final VectorBatchVerifier verifier = new VectorBatchVerifier();
+
+    @BeforeAll
+    static void compileVectorCode() {
+        SignatureSupport.warmUp();
+    }
+
+    static boolean verifyWithKeyTable(SignedDigest entry) {
+        FixedPointTable table = FixedPointTable.createForKey(entry.getKeyPoint());
+        return table != null && new FixedKeyVerifier().verify(table, entry);
+    }
+
+    private static int[] findInvalidIndexes(boolean[] valid) {
+        return IntStream.range(0, valid.length).filter(index -> !valid[index]).toArray();
+    }
 
     private SignedDigest createValid() {
         SigningKey key = SigningKey.generate(random);
@@ -105,7 +125,8 @@ class SignatureRuleTest {
             SignedDigest entry = edge.entry;
             assertThat(entry.verify()).as(edge.name).isEqualTo(edge.expected);
             assertThat(verifyWithBouncyCastle(entry)).as(edge.name).isEqualTo(edge.expected);
-            assertThat(verifier.proveValid(List.of(entry))[0]).as(edge.name).isEqualTo(edge.expected);
+            assertThat(verifier.verify(List.of(entry))[0]).as(edge.name).isEqualTo(edge.expected);
+            assertThat(verifyWithKeyTable(entry)).as(edge.name).isEqualTo(edge.expected);
             text.append("%s %s %s %s %s\n"
                     .formatted(
                             edge.name,
@@ -138,14 +159,12 @@ class SignatureRuleTest {
                 .limit(VectorBatchVerifier.MAX_BATCH_SIZE)
                 .toList();
         for (int size = entries.size(); size > 0; size -= 1 + size / 32) {
-            assertThat(verifier.proveValid(entries.subList(0, size)))
-                    .hasSize(size)
-                    .containsOnly(true);
+            assertThat(verifier.verify(entries.subList(0, size))).hasSize(size).containsOnly(true);
         }
     }
 
     @Test
-    void neverProvesACorruptedSignatureAndStillProvesDistantOnes() {
+    void rejectsExactlyTheSignatureWithAFlippedBit() {
         List<SignedDigest> valid = Stream.generate(this::createValid).limit(20).toList();
         for (int bit = 0; bit < 8 * (Signature.BYTES + 2 * Hash.BYTES); bit++) {
             int corruptedIndex = random.nextInt(valid.size());
@@ -163,14 +182,66 @@ class SignatureRuleTest {
                             new PublicKey(Hash.fromBytes(bytes, 64)),
                             Hash.fromBytes(bytes, 96),
                             Signature.fromBytes(bytes)));
-            boolean[] proven = verifier.proveValid(entries);
-            assertThat(proven[corruptedIndex]).as("bit %d", bit).isFalse();
+            assertThat(findInvalidIndexes(verifier.verify(entries)))
+                    .as("bit %d", bit)
+                    .containsExactly(corruptedIndex);
             assertThat(entries.get(corruptedIndex).verify()).as("bit %d", bit).isFalse();
-            for (int index = 0; index < proven.length; index++) {
-                assertThat(proven[index] || Math.abs(index - corruptedIndex) < VectorBatchVerifier.MAX_UNPROVEN_SIZE)
-                        .isTrue();
-            }
+            assertThat(verifyWithKeyTable(entries.get(corruptedIndex)))
+                    .as("bit %d", bit)
+                    .isFalse();
         }
+    }
+
+    /** One verifier gets all batches, so its earlier failures also change which equations it checks. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.002, 0.02, 0.2, 1})
+    void decidesEachSignatureOfAMixedBatch(double irregularShare) {
+        List<SignedDigest> valid = Stream.generate(this::createValid).limit(200).toList();
+        List<Case> irregular = createEdgeCases();
+        valid.subList(0, 100)
+                .forEach(entry -> irregular.add(new Case("forged", addToScalar(entry, BigInteger.ONE), false)));
+        for (int size = VectorBatchVerifier.MAX_BATCH_SIZE; size > 0; size -= 1 + size / 24) {
+            List<SignedDigest> entries = new ArrayList<>();
+            boolean[] expected = new boolean[size];
+            for (int index = 0; index < size; index++) {
+                Case drawn = random.nextDouble() < irregularShare
+                        ? irregular.get(random.nextInt(irregular.size()))
+                        : new Case("valid", valid.get(random.nextInt(valid.size())), true);
+                entries.add(drawn.entry);
+                expected[index] = drawn.expected;
+            }
+            assertThat(verifier.verify(entries)).as("size %d", size).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void aFrequentKeySignsAndVerifiesAsAtItsFirstUse() {
+        SigningKey key = SigningKey.generate(random);
+        for (int round = 0; round < 300; round++) {
+            Hash digest = Hash.createRandom(random);
+            Signature signature = key.sign(digest);
+            assertThat(signature)
+                    .isEqualTo(SigningKey.fromSeed(key.exportSeed()).sign(digest));
+            assertThat(key.getPublicKey().verify(digest, signature)).isTrue();
+            assertThat(key.getPublicKey().verify(Hash.ZERO, signature)).isFalse();
+            assertThat(verifyWithKeyTable(createValid())).isTrue();
+        }
+    }
+
+    @Test
+    void theLibrariesAcceptVariableTimeSignaturesAndNoNonceRepeats() {
+        VariableTimeSigner signer = new VariableTimeSigner();
+        List<Hash> commitments = new ArrayList<>();
+        for (int round = 0; round < 1_000; round++) {
+            Hash seed = Hash.createRandom(random);
+            PublicKey key = SigningKey.fromSeed(seed.encode()).getPublicKey();
+            Hash digest = Hash.createRandom(random);
+            VariableTimeSigner.Result result = signer.sign(seed, key.point(), digest);
+            Signature signature = new Signature(Hash.copyOf(result.commitment()), Hash.copyOf(result.scalar()));
+            assertThat(Ed25519.verifyWithLibraries(key, digest, signature)).isTrue();
+            commitments.add(signature.commitment());
+        }
+        assertThat(commitments).doesNotHaveDuplicates();
     }
 
     private static SignedDigest withHint(SignedDigest entry, SignatureHint hint) {
@@ -181,30 +252,29 @@ class SignatureRuleTest {
     void computedHintsProveExactlyTheValidEdgeCases() {
         for (Case edge : createEdgeCases()) {
             List<SignatureHint> hints = new ArrayList<>();
-            verifier.proveValid(
+            verifier.verify(
                     List.of(edge.entry), (_, keyX, commitmentX) -> hints.add(SignatureHint.of(keyX, commitmentX)));
             assertThat(hints.isEmpty() && edge.expected).as(edge.name).isFalse();
             SignatureHint hint = hints.isEmpty() ? new SignatureHint(Hash.ZERO, Hash.ZERO) : hints.getFirst();
-            assertThat(verifier.proveValid(List.of(withHint(edge.entry, hint)))[0])
+            assertThat(verifier.verify(List.of(withHint(edge.entry, hint)))[0])
                     .as(edge.name)
                     .isEqualTo(edge.expected);
         }
     }
 
     @Test
-    void aWrongHintProvesNothingAndDoesNotChangeTheResult() {
+    void aWrongHintDoesNotChangeTheResult() {
         SignedDigest entry = createValid();
         List<SignatureHint> hints = new ArrayList<>();
-        verifier.proveValid(List.of(entry), (_, keyX, commitmentX) -> hints.add(SignatureHint.of(keyX, commitmentX)));
+        verifier.verify(List.of(entry), (_, keyX, commitmentX) -> hints.add(SignatureHint.of(keyX, commitmentX)));
         SignatureBatch batch = new SignatureBatch();
         for (int bit = 0; bit < 2 * 256; bit++) {
             byte[] bytes = hints.getFirst().encode();
             bytes[bit / 8] ^= (byte) (1 << (bit % 8));
             SignatureHint hint = new SignatureHint(Hash.fromBytes(bytes, 0), Hash.fromBytes(bytes, Hash.BYTES));
-            boolean isIgnoredBit = bit % 256 == 255;
-            assertThat(verifier.proveValid(List.of(withHint(entry, hint)))[0])
+            assertThat(verifier.verify(List.of(withHint(entry, hint)))[0])
                     .as("bit %d", bit)
-                    .isEqualTo(isIgnoredBit);
+                    .isTrue();
             batch.add(entry.key(), entry.digest(), entry.signature(), hint);
         }
         assertThat(batch.verify()).containsOnly(true);
@@ -220,13 +290,12 @@ class SignatureRuleTest {
                 .multiply(ReferenceCurve.ORDER.subtract(nonce))
                 .encode();
         List<SignatureHint> hints = new ArrayList<>();
-        verifier.proveValid(
+        verifier.verify(
                 List.of(ReferenceCurve.sign(secret, key, nonce, commitment, Hash.ZERO)),
                 (_, keyX, commitmentX) -> hints.add(SignatureHint.of(keyX, commitmentX)));
 
         SignedDigest forged = ReferenceCurve.sign(secret, key, nonce, negatedCommitment, Hash.ZERO);
-        assertThat(verifier.proveValid(List.of(withHint(forged, hints.getFirst()))))
-                .containsExactly(false);
+        assertThat(verifier.verify(List.of(withHint(forged, hints.getFirst())))).containsExactly(false);
     }
 
     @Test
@@ -238,33 +307,33 @@ class SignatureRuleTest {
             List<SignedDigest> entries = new ArrayList<>(valid.subList(0, size));
             int invalidIndex = random.nextInt(size);
             entries.set(invalidIndex, addToScalar(entries.get(invalidIndex), BigInteger.ONE));
-            boolean[] proven = verifier.proveValid(entries);
-            assertThat(proven[invalidIndex]).as("size %d", size).isFalse();
-            assertThat(IntStream.range(0, size).filter(index -> !proven[index]).count())
-                    .isLessThanOrEqualTo(VectorBatchVerifier.MAX_UNPROVEN_SIZE);
+            assertThat(findInvalidIndexes(new VectorBatchVerifier().verify(entries)))
+                    .as("size %d", size)
+                    .containsExactly(invalidIndex);
         }
     }
 
     @Test
     void rejectsErrorsThatCancelInAnUnweightedSum() {
-        List<SignedDigest> entries = new ArrayList<>(Stream.generate(this::createValid)
-                .limit(VectorBatchVerifier.LANE_COUNT + 1)
-                .toList());
-        entries.set(0, addToScalar(entries.getFirst(), BigInteger.ONE));
-        entries.set(VectorBatchVerifier.LANE_COUNT, addToScalar(entries.getLast(), BigInteger.ONE.negate()));
-        boolean[] proven = verifier.proveValid(entries);
-        assertThat(List.of(proven[0], proven[VectorBatchVerifier.LANE_COUNT])).containsOnly(false);
+        List<SignedDigest> valid = Stream.generate(this::createValid).limit(24).toList();
+        for (int index = 1; index < valid.size(); index++) {
+            List<SignedDigest> entries = new ArrayList<>(valid);
+            entries.set(0, addToScalar(valid.getFirst(), BigInteger.ONE));
+            entries.set(index, addToScalar(valid.get(index), BigInteger.ONE.negate()));
+            assertThat(findInvalidIndexes(new VectorBatchVerifier().verify(entries)))
+                    .containsExactly(0, index);
+        }
     }
 
     @Test
-    void signatureBatchReportsExactlyTheInvalidSignaturesBeforeAndAfterWarmUp() {
+    void signatureBatchReportsExactlyTheInvalidSignatures() {
         List<SignedDigest> valid = Stream.generate(this::createValid).limit(300).toList();
         for (int round = 0; round < 60; round++) {
             SignatureBatch batch = new SignatureBatch();
-            boolean[] expected = new boolean[random.nextInt(valid.size())];
+            boolean[] expected = new boolean[round * round * 2 / 3];
             for (int index = 0; index < expected.length; index++) {
                 expected[index] = random.nextInt(50) > 0;
-                SignedDigest entry = valid.get(index);
+                SignedDigest entry = valid.get(index % valid.size());
                 batch.add(entry.key(), expected[index] ? entry.digest() : Hash.ZERO, entry.signature());
             }
             assertThat(batch.verify()).isEqualTo(expected);
