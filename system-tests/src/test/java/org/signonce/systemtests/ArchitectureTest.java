@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.client.Invoice;
+import org.signonce.ed25519.VariableTimeSigner;
 import org.signonce.protocol.crypto.NetworkId;
 
 /** The dependency direction between modules, and the rules that keep servers deterministic. */
@@ -127,6 +128,16 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.ratis..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheLoadGeneratorSignsInVariableTime() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("org.signonce.ed25519", "org.signonce.testkit.load")
+                .should()
+                .dependOnClassesThat(equivalentTo(VariableTimeSigner.class))
                 .check(CLASSES);
     }
 

@@ -5,12 +5,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ed25519.VariableTimeSigner;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.Signature;
+import org.signonce.protocol.crypto.SignatureSupport;
 import org.signonce.protocol.crypto.SigningKey;
 
 /**
@@ -21,6 +24,9 @@ public final class WalletKeys {
     private static final Domain DOMAIN = new Domain("bench/wallet");
     private static final int MAX_CHUNK_SIZE = 65_536;
     private static final int MAX_COUNT = Integer.MAX_VALUE / Hash.BYTES;
+
+    private static final ThreadLocal<VariableTimeSigner> SIGNER =
+            ThreadLocal.withInitial(() -> new VariableTimeSigner());
 
     private record Candidate(int number, PublicKey publicKey, long partitionKey) {}
 
@@ -73,6 +79,19 @@ public final class WalletKeys {
         return deriveCandidateKey(candidateNumbers[walletIndex]);
     }
 
+    /** Signs several times faster than a key from {@link #deriveSigningKey}, but not in constant time nor deterministically. */
+    public Signature signDigest(int walletIndex, Hash digest) {
+        if (!SignatureSupport.requestVectorCode(1)) {
+            return deriveSigningKey(walletIndex).sign(digest);
+        }
+        VariableTimeSigner.Result result = SIGNER.get()
+                .sign(
+                        deriveSeed(candidateNumbers[walletIndex]),
+                        Hash.fromBytes(publicKeys, walletIndex * Hash.BYTES),
+                        digest);
+        return new Signature(Hash.copyOf(result.commitment()), Hash.copyOf(result.scalar()));
+    }
+
     /** Divides the wallets into {@code groupCount} groups of equal size, each with partition keys of the whole range. */
     List<int[]> divideEvenly(int groupCount) {
         // Consecutive wallets cycle through the committees, so each group takes a block of them.
@@ -108,7 +127,10 @@ public final class WalletKeys {
     }
 
     private SigningKey deriveCandidateKey(int number) {
-        return SigningKey.fromSeed(
-                networkId.hash(DOMAIN, secret, new Hash(0, 0, 0, number)).encode());
+        return SigningKey.fromSeed(deriveSeed(number).encode());
+    }
+
+    private Hash deriveSeed(int number) {
+        return networkId.hash(DOMAIN, secret, new Hash(0, 0, 0, number));
     }
 }

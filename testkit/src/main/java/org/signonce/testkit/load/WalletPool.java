@@ -5,24 +5,20 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.testkit.ledger.FundedLocks;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** The wallets of one load thread, addressed by popularity rank. Each spends its locks from left to right. */
 final class WalletPool {
-    /** Importing a private key costs more than a signature, so the busiest wallets keep theirs. */
-    private static final int MAX_CACHED_KEYS = 65_536;
-
     /** A wallet's locks: consecutive entries of {@code locks} from {@code firstIndex} on. */
     record LockSet(FundedLocks locks, int firstIndex) {}
 
@@ -33,7 +29,6 @@ final class WalletPool {
     private final int locksPerWallet;
     private final long lockAmount;
     private final long[] nextOffsets;
-    private final @Nullable SigningKey[] cachedKeys;
     private final Int2ObjectMap<LockSet> topUps = new Int2ObjectOpenHashMap<>();
 
     WalletPool(
@@ -45,7 +40,6 @@ final class WalletPool {
         this.locksPerWallet = traffic.inputsPerSpend().max();
         this.lockAmount = traffic.lockAmount();
         this.nextOffsets = new long[walletIndexes.length * locksPerWallet];
-        this.cachedKeys = new SigningKey[Math.min(walletIndexes.length, MAX_CACHED_KEYS)];
     }
 
     int getCount() {
@@ -98,23 +92,11 @@ final class WalletPool {
         }
         LockTerms terms = locks[0].lock().terms();
         var spend = new Spend(networkId, terms.owner(), terms.committeeId(), List.of(inputs), payee, paymentId);
-        return new Payment(spend.sign(getSigningKey(rank)), List.of(locks));
+        return new Payment(new SignedSpend(spend, keys.signDigest(walletIndexes[rank], spend.id())), List.of(locks));
     }
 
     private LockSet getLockSet(int rank) {
         LockSet topUp = topUps.get(rank);
         return topUp != null ? topUp : new LockSet(initialLocks, walletIndexes[rank] * locksPerWallet);
-    }
-
-    private SigningKey getSigningKey(int rank) {
-        if (rank >= cachedKeys.length) {
-            return keys.deriveSigningKey(walletIndexes[rank]);
-        }
-        SigningKey key = cachedKeys[rank];
-        if (key == null) {
-            key = keys.deriveSigningKey(walletIndexes[rank]);
-            cachedKeys[rank] = key;
-        }
-        return key;
     }
 }

@@ -9,6 +9,7 @@ import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SignatureSupport;
 import org.signonce.testkit.run.WorkerShare;
 
 class WalletKeysTest {
@@ -26,6 +27,19 @@ class WalletKeysTest {
         }
         assertThat(nextStart).isEqualTo(3 * PartitionKey.HASH_COUNT);
         assertThat(walletCount).isEqualTo(100);
+    }
+
+    @Test
+    void eachWalletSignsWithItsOwnKeyBeforeAndAfterTheWarmUp() {
+        var keys = new WalletKeys(NETWORK_ID, Hash.ZERO, new WorkerShare(1, 3).getKeyRange(2), 90);
+        for (int round = 0; round < 2; round++) {
+            for (int index = 0; index < keys.getCount(); index++) {
+                Hash digest = new Hash(round, index, 0, 0);
+                assertThat(keys.getPublicKey(index).verify(digest, keys.signDigest(index, digest)))
+                        .isTrue();
+            }
+            SignatureSupport.warmUp();
+        }
     }
 
     @Test
