@@ -1,9 +1,11 @@
 package org.signonce.ledger;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.Operation;
 
 /**
  * The tuning of a ledger node. A missing key, or 0, selects its default.
@@ -18,6 +20,7 @@ import org.signonce.protocol.NetworkParameters;
  *     default the accept margin. A change applies to the payments of later batches.
  * @param genesisMinBond the minimum bond of a new network, which the issuer stakes for each genesis operator; 0 is valid.
  *     Only partition 0 uses it, at its first start.
+ * @param genesisAcquirers the acquirers that a new network registers. Only partition 0 uses them, at its first start.
  */
 public record LedgerConfig(
         long claimWindowMillis,
@@ -25,13 +28,15 @@ public record LedgerConfig(
         long snapshotIntervalBytes,
         int indexBucketCount,
         long reversalWindowMillis,
-        @Nullable Long genesisMinBond) {
+        @Nullable Long genesisMinBond,
+        @Nullable List<Operation.RegisterAcquirer> genesisAcquirers) {
     public static final long DEFAULT_GENESIS_MIN_BOND = 1_000_000;
 
     /** Keeps the stakes of all genesis operators far below the limit of the money supply. */
     private static final long MAX_GENESIS_MIN_BOND = 1_000_000_000_000L;
 
     public LedgerConfig {
+        genesisAcquirers = genesisAcquirers == null ? List.of() : List.copyOf(genesisAcquirers);
         genesisMinBond = Objects.requireNonNullElse(genesisMinBond, DEFAULT_GENESIS_MIN_BOND);
         Arguments.requireInRange("genesis_min_bond", genesisMinBond, 0, MAX_GENESIS_MIN_BOND);
         Arguments.requireInRange("reversal_window_millis", reversalWindowMillis, 0, Long.MAX_VALUE / 4);
@@ -47,7 +52,7 @@ public record LedgerConfig(
     /** Selects the default reversal window and minimum bond. */
     public LedgerConfig(
             long claimWindowMillis, long maxBacklogBytes, long snapshotIntervalBytes, int indexBucketCount) {
-        this(claimWindowMillis, maxBacklogBytes, snapshotIntervalBytes, indexBucketCount, 0, null);
+        this(claimWindowMillis, maxBacklogBytes, snapshotIntervalBytes, indexBucketCount, 0, null, null);
     }
 
     public static LedgerConfig createDefault() {

@@ -22,7 +22,6 @@ import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionState;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.NetworkParameters;
-import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
@@ -71,7 +70,8 @@ public final class LedgerNode implements Node {
                 List.of(
                         Command.Genesis.of(directory, findPartition(directory, self))
                                 .encode(),
-                        new Command.ScheduleRules(1).encode()),
+                        new Command.ScheduleRules(2, 1).encode(),
+                        new Command.ScheduleRules(3, 1).encode()),
                 onDurable);
     }
 
@@ -111,14 +111,17 @@ public final class LedgerNode implements Node {
         new ConflictService(environment, started).register();
         NetworkParameters parameters = routing.directory().parameters();
         var windows = new Command.SetWindows(
-                config.resolveReversalWindowMillis(parameters), ReversalKeyPage.getGracePeriodMillis(parameters));
+                config.resolveReversalWindowMillis(parameters), Math.multiplyExact(2, parameters.acceptMarginMillis()));
         new BatchParticipant(
                         environment, started, submissionService, config.resolveClaimWindowMillis(parameters), windows)
                 .register();
         LedgerMetrics.registerGauges(environment.getMetrics(), started, submissions);
         started.recover(() -> {
             if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {
-                new BatchCoordinator(environment, started).start(Objects.requireNonNull(config.genesisMinBond()));
+                new BatchCoordinator(environment, started)
+                        .start(
+                                Objects.requireNonNull(config.genesisMinBond()),
+                                Objects.requireNonNull(config.genesisAcquirers()));
             }
         });
     }

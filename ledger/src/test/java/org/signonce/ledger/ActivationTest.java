@@ -72,7 +72,7 @@ class ActivationTest {
     void releasedStateIsWholeUnderTheNewRules(boolean hasSnapshots) throws IOException {
         loadDisks(1, hasSnapshots);
         ledger.restartAll();
-        awaitVersion2();
+        awaitNewestRules();
         ledger.restartAll();
 
         SealedBatch batch = ledger.call(
@@ -128,7 +128,7 @@ class ActivationTest {
         ledger.releasedMachines.clear();
         released.kill();
         ledger.start(released);
-        awaitVersion2();
+        awaitNewestRules();
         assertThat(ledger.getClaimTotals(merchant)).isEqualTo(new ClaimTotals(1, 100, 100, 0));
         new ExportAudit(ledger).auditSpendDetails();
     }
@@ -179,7 +179,7 @@ class ActivationTest {
                 ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
             }
         }
-        awaitVersion2();
+        awaitNewestRules();
 
         assertThat(Stream.of(0, 1, 2)
                         .map(partition -> ledger.getPolicy(partition).rulesHeight())
@@ -207,19 +207,15 @@ class ActivationTest {
         assertThat(ledger.getSpendDetails(pendingClaim).bondPaidAmount()).isEqualTo(60);
     }
 
-    private void awaitVersion2() {
+    private void awaitNewestRules() {
         ledger.awaitConfirmed(ledger.getSealedHeight() + 6);
-        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(2);
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(3);
     }
 
     private void loadDisks(long seed, boolean hasSnapshots) throws IOException {
         ledger = new SimulatedLedger(new TestNetwork(1, 5, 7), seed, 3, 1, SimulatedLedger.createConfig(8, 777));
         try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
-            for (SimulatedMachine machine : ledger.machines) {
-                machine.losePower();
-                machine.replaceDisk(
-                        readDisk(archive.getPath(machine.getEndpoint().host()), hasSnapshots));
-            }
+            ledger.loadDisks(archive, hasSnapshots);
             ByteReader expected =
                     new ByteReader(ledger.keys.networkId, Files.readAllBytes(archive.getPath("expected")));
             releasedHeader = SignedHeader.readFrom(expected);
@@ -245,22 +241,6 @@ class ActivationTest {
             }
         }
         return hex.toString();
-    }
-
-    private static SimulatedDisk readDisk(Path directory, boolean hasSnapshots) throws IOException {
-        SimulatedDisk disk = new SimulatedDisk();
-        try (Stream<Path> paths = Files.list(directory)) {
-            for (Path path : paths.sorted().toList()) {
-                String fileName = path.getFileName().toString();
-                if (hasSnapshots || !fileName.equals(SimulatedLedger.SNAPSHOT_FILE)) {
-                    DiskFile file = disk.open(fileName);
-                    file.write(0, ByteBuffer.wrap(Files.readAllBytes(path)));
-                    file.sync();
-                }
-            }
-        }
-        disk.syncDirectory();
-        return disk;
     }
 
     private static SigningKey createKey(int index) {

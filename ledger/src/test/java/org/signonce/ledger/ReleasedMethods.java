@@ -2,15 +2,18 @@ package org.signonce.ledger;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.Set;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Network;
 
-/** Makes a node look like the first release to its peers and clients. */
+/** Makes a node look like the previous release to its peers and clients. */
 final class ReleasedMethods {
+    private static final Set<Integer> ADDED_METHOD_IDS = Set.of(333, 334, 387);
+
     private ReleasedMethods() {}
 
-    /** Returns an environment whose network ignores the registration of every method that the first release lacks. */
+    /** Returns an environment whose network ignores the registration of every method that the previous release lacks. */
     static Environment restrictEnvironment(Environment environment) {
         Network network = createProxy(
                 Network.class,
@@ -25,7 +28,7 @@ final class ReleasedMethods {
     }
 
     private static boolean isReleased(Method<?, ?> method) {
-        return method.id() <= 324 || (method.id() >= 380 && method.id() <= 383) || method.id() >= 390;
+        return !ADDED_METHOD_IDS.contains(method.id());
     }
 
     private static <T> T createProxy(Class<T> type, InvocationHandler handler) {

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,6 +57,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
+import org.signonce.runtime.storage.DiskFile;
 
 /** A mirrored, partitioned ledger in the simulator, with a client and blocking helpers. */
 final class SimulatedLedger {
@@ -89,7 +94,7 @@ final class SimulatedLedger {
 
     LedgerConfig config;
 
-    /** From their next start, these nodes serve only the methods of the first release. */
+    /** From their next start, these nodes serve only the methods of the previous release. */
     final Set<SimulatedMachine> releasedMachines = new HashSet<>();
 
     final List<SimulatedMachine> machines = new ArrayList<>();
@@ -154,7 +159,8 @@ final class SimulatedLedger {
                 4096,
                 16,
                 reversalWindowBatches * INTERVAL_MILLIS,
-                genesisMinBond);
+                genesisMinBond,
+                null);
     }
 
     SimulatedMachine getPrimary(int partition) {
@@ -192,6 +198,30 @@ final class SimulatedLedger {
         machine.kill();
     }
 
+    /** Stops every node, and gives it the disk that {@code archive} holds under its host name. */
+    void loadDisks(FileSystem archive, boolean hasSnapshots) throws IOException {
+        for (SimulatedMachine machine : machines) {
+            machine.losePower();
+            machine.replaceDisk(readDisk(archive.getPath(machine.getEndpoint().host()), hasSnapshots));
+        }
+    }
+
+    private static SimulatedDisk readDisk(Path directory, boolean hasSnapshots) throws IOException {
+        SimulatedDisk disk = new SimulatedDisk();
+        try (Stream<Path> paths = Files.list(directory)) {
+            for (Path path : paths.sorted().toList()) {
+                String fileName = path.getFileName().toString();
+                if (hasSnapshots || !fileName.equals(SNAPSHOT_FILE)) {
+                    DiskFile file = disk.open(fileName);
+                    file.write(0, ByteBuffer.wrap(Files.readAllBytes(path)));
+                    file.sync();
+                }
+            }
+        }
+        disk.syncDirectory();
+        return disk;
+    }
+
     boolean isReady(SimulatedMachine machine) {
         return machine.isRunning()
                 && nodes.containsKey(machine)
@@ -216,6 +246,14 @@ final class SimulatedLedger {
 
     Decision submit(Operation operation, SigningKey signerKey) {
         return submit(client.signOperation(operation, signerKey));
+    }
+
+    /** Requires that {@code operation} is applied, and returns its height once every partition has confirmed that. */
+    long apply(Operation operation, SigningKey signerKey) {
+        Decision decision = submit(operation, signerKey);
+        assertThat(decision.outcome()).isEqualTo(Outcome.APPLIED);
+        awaitConfirmed(decision.height());
+        return decision.height();
     }
 
     Decision submit(Certificate certificate) {

@@ -14,6 +14,7 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.BatchArchive;
 import org.signonce.ledger.state.Command;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * restart. The wall clock only chooses a delay between that and one interval, so a wrong clock can neither stall the
  * ledger nor speed it up by more than 5%.
  *
- * <p>On a network of the first release, it schedules rules version 2 once every primary has shown that it knows them. It
+ * <p>On a network of an earlier release, it schedules the newest rules once every primary has shown that it knows them. It
  * logs the height before it tells the others, and closes no batch until all have logged it.
  */
 public final class BatchCoordinator {
@@ -42,7 +43,7 @@ public final class BatchCoordinator {
     private final NetworkParameters parameters;
     private final Histogram sealDuration;
 
-    /** The partitions that answered the newest probe for rules version 2. */
+    /** The partitions that answered the newest probe for rules version 3. */
     private final Set<Integer> upgradedPartitions = new HashSet<>();
 
     private boolean areRulesAnnounced;
@@ -57,8 +58,12 @@ public final class BatchCoordinator {
                 .getHistogram("signonce_ledger_seal_seconds", "Time from the start of a batch's close to its seal");
     }
 
-    /** @param genesisMinBond the minimum bond, if the network is new */
-    public void start(long genesisMinBond) {
+    /** Applies {@code genesisMinBond} and {@code genesisAcquirers} if the network is new. */
+    public void start(long genesisMinBond, List<Operation.RegisterAcquirer> genesisAcquirers) {
+        if (getRulesHeight(3) == 1 && partition.getState().getClosedHeight() == 0) {
+            genesisAcquirers.forEach(
+                    registration -> partition.execute(new Command.RegisterGenesisAcquirer(registration)));
+        }
         if (genesisMinBond > 0 && partition.getState().needsGenesisBonds()) {
             partition.execute(new Command.StakeGenesisBonds(genesisMinBond));
         }
@@ -71,7 +76,7 @@ public final class BatchCoordinator {
 
     /** Tells all partitions about a seal that is committed here, and schedules the next batch. */
     private void announceSeal(BatchMethods.Seal seal) {
-        if (getRulesHeight() == 0) {
+        if (getRulesHeight(3) == 0) {
             probePartitions();
         }
         long height = seal.height() + 1;
@@ -95,7 +100,7 @@ public final class BatchCoordinator {
                         .getNetwork()
                         .call(
                                 routing.getPrimary(index),
-                                BatchMethods.SCHEDULE_RULES,
+                                BatchMethods.SCHEDULE_RULES_3,
                                 0L,
                                 BatchMethods.CALL_TIMEOUT,
                                 result -> {
@@ -105,27 +110,35 @@ public final class BatchCoordinator {
                                 }));
     }
 
-    /** Runs batch {@code height} once every partition has logged the height of rules version 2, if there is one. */
+    /** Runs batch {@code height} once every partition has logged the height of each scheduled rules version. */
     private void announceRules(long height) {
-        if (getRulesHeight() == 0 && upgradedPartitions.size() == routing.getPartitionCount()) {
-            // After a restart, some partitions may already have opened batch height + 1.
-            partition.execute(new Command.ScheduleRules(height + 2));
-            LOGGER.info("rules version 2 starts at height={}", getRulesHeight());
+        for (int version = 2; version <= 3; version++) {
+            if (getRulesHeight(version) == 0 && upgradedPartitions.size() == routing.getPartitionCount()) {
+                // After a restart, some partitions may already have opened batch height + 1.
+                partition.execute(new Command.ScheduleRules(version, height + 2));
+                areRulesAnnounced = false;
+                LOGGER.info("rules version {} starts at height={}", version, getRulesHeight(version));
+            }
         }
-        if (getRulesHeight() == 0 || areRulesAnnounced) {
+        if (areRulesAnnounced) {
             runBatch(height);
             return;
         }
-        partition
-                .getLog()
-                .awaitCommitted(() -> callAll(BatchMethods.SCHEDULE_RULES, _ -> getRulesHeight(), _ -> {
-                    areRulesAnnounced = true;
-                    runBatch(height);
-                }));
+        areRulesAnnounced = true;
+        Runnable announceVersion3 = () -> announceVersion(3, BatchMethods.SCHEDULE_RULES_3, () -> runBatch(height));
+        partition.getLog().awaitCommitted(() -> announceVersion(2, BatchMethods.SCHEDULE_RULES_2, announceVersion3));
     }
 
-    private long getRulesHeight() {
-        return partition.getState().getRules().getVersion2Height();
+    private void announceVersion(int version, Method<Long, Empty> method, Runnable onAnnounced) {
+        if (getRulesHeight(version) == 0) {
+            onAnnounced.run();
+        } else {
+            callAll(method, _ -> getRulesHeight(version), _ -> onAnnounced.run());
+        }
+    }
+
+    private long getRulesHeight(int version) {
+        return partition.getState().getRules().getFirstHeight(version);
     }
 
     private void runBatch(long height) {

@@ -72,8 +72,12 @@ final class BatchMethods {
             Empty.CODEC);
 
     /** Takes the first batch of rules version 2. With 0 it changes nothing, and only shows that the callee knows them. */
-    static final Method<Long, Empty> SCHEDULE_RULES = new Method<>(
+    static final Method<Long, Empty> SCHEDULE_RULES_2 = new Method<>(
             384, "ledger.schedule_rules", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, Empty.CODEC);
+
+    /** The same for rules version 3. */
+    static final Method<Long, Empty> SCHEDULE_RULES_3 = new Method<>(
+            387, "ledger.schedule_rules_3", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, Empty.CODEC);
 
     private BatchMethods() {}
 

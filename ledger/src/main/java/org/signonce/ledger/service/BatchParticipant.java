@@ -49,7 +49,8 @@ public final class BatchParticipant {
         serve(BatchMethods.GET_CREDITS, this::handleGetCredits);
         serve(BatchMethods.FINISH, this::handleFinish);
         serve(BatchMethods.SEAL, this::handleSeal);
-        serve(BatchMethods.SCHEDULE_RULES, this::handleScheduleRules);
+        serve(BatchMethods.SCHEDULE_RULES_2, (height, responder) -> handleScheduleRules(2, height, responder));
+        serve(BatchMethods.SCHEDULE_RULES_3, (height, responder) -> handleScheduleRules(3, height, responder));
     }
 
     private <Q, R> void serve(Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
@@ -60,19 +61,19 @@ public final class BatchParticipant {
         });
     }
 
-    private void handleScheduleRules(long height, Responder<Empty> responder) {
-        long scheduledHeight = partition.getState().getRules().getVersion2Height();
+    private void handleScheduleRules(int version, long height, Responder<Empty> responder) {
+        long scheduledHeight = partition.getState().getRules().getFirstHeight(version);
         long openHeight = partition.getState().getClosedHeight() + 1;
         if (height != 0 && height != scheduledHeight) {
             // Batch 1 holds no payment, so its rules can still change while it is open.
             if (scheduledHeight != 0 || (height <= openHeight && openHeight > 1)) {
                 responder.fail(
                         ErrorCode.FAILED_PRECONDITION,
-                        "cannot start rules version 2 at height=%d: scheduledHeight=%d, openHeight=%d"
-                                .formatted(height, scheduledHeight, openHeight));
+                        "cannot start rules version %d at height=%d: scheduledHeight=%d, openHeight=%d"
+                                .formatted(version, height, scheduledHeight, openHeight));
                 return;
             }
-            partition.execute(new Command.ScheduleRules(height));
+            partition.execute(new Command.ScheduleRules(version, height));
         }
         partition.respondWhenCommitted(responder, Empty.INSTANCE);
     }
@@ -98,7 +99,7 @@ public final class BatchParticipant {
             return;
         }
         Rules rules = partition.getState().getRules();
-        if (rules.getVersion2Height() != 0 && !windows.equals(rules.findWindows())) {
+        if (rules.getFirstHeight(2) != 0 && !windows.equals(rules.findWindows())) {
             partition.execute(windows);
         }
         partition.execute(new Command.CloseBatch(height, claimWindowMillis));

@@ -100,6 +100,9 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS,
                 query -> new CallResult.Success<>(partition.getView().getReversalKeyAccounts(query)));
+        serve(
+                LedgerMethods.GET_ACQUIRER,
+                key -> succeedIfFound(partition.getView().findAcquirer(key), "acquirer with key=" + key));
         serve(LedgerMethods.GET_BATCH, this::getBatch);
         serve(
                 LedgerMethods.GET_LOCK,

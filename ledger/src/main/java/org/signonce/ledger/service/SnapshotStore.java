@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.log.LogTail;
@@ -35,8 +37,10 @@ import org.slf4j.LoggerFactory;
 final class SnapshotStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
     private static final String NAME = "ledger-state";
-    private static final int VERSION = 5;
-    private static final int FIRST_RELEASE_VERSION = 4;
+    private static final int VERSION = 6;
+
+    /** The newest rules version that each readable format has state for. */
+    private static final Map<Integer, Integer> RULES_VERSIONS = Map.of(4, 1, 5, 2, VERSION, 3);
 
     /** Table chunks are written in groups of about this size. */
     private static final int GROUP_BYTES = 1 << 20;
@@ -101,8 +105,7 @@ final class SnapshotStore {
             }
             if (log.contains(loader.tail) && history.truncate(loader.historyBytes)) {
                 state.restore(
-                        new ByteReader(networkId, loader.rest.getBuffer(), 0, loader.rest.size()),
-                        loader.version == FIRST_RELEASE_VERSION);
+                        new ByteReader(networkId, loader.rest.getBuffer(), 0, loader.rest.size()), loader.rulesVersion);
                 lastLogPosition = loader.tail.endPosition();
                 lastSizeBytes = loader.sizeBytes;
                 return loader.tail;
@@ -153,7 +156,7 @@ final class SnapshotStore {
 
         private final ByteWriter rest = new ByteWriter();
         private LogTail tail = LogTail.EMPTY;
-        private int version;
+        private int rulesVersion;
         private long historyBytes;
         private long sizeBytes;
 
@@ -180,10 +183,11 @@ final class SnapshotStore {
         }
 
         private void readHead(ByteReader reader) {
-            version = reader.readByte();
-            if (version != VERSION && version != FIRST_RELEASE_VERSION) {
-                throw new DecodeException("ledger snapshot version must be %d or %d, got %d"
-                        .formatted(FIRST_RELEASE_VERSION, VERSION, version));
+            int version = reader.readByte();
+            rulesVersion = RULES_VERSIONS.getOrDefault(version, 0);
+            if (rulesVersion == 0) {
+                throw new DecodeException("ledger snapshot version must be one of %s, got %d"
+                        .formatted(new TreeSet<>(RULES_VERSIONS.keySet()), version));
             }
             tail = LogTail.CODEC.read(reader);
             historyBytes = reader.readVarint();

@@ -17,6 +17,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -223,6 +224,14 @@ public final class SubmissionService {
         boolean isRanked = submission.isFromAcquirer() && isVersion2Scheduled();
         switch (command) {
             case null -> callback.accept(new CallResult.Success<>(List.of()));
+            case Command.RunOperations run
+            when run.operations().stream()
+                    .map(SignedOperation::operation)
+                    .anyMatch(partition.getState()::awaitsRules) ->
+                callback.accept(
+                        new CallResult.Failure<>(
+                                ErrorCode.UNAVAILABLE,
+                                "this needs ledger rules version 3, which starts a few batches after every primary is upgraded"));
             case Command.RunOperations run ->
                 lateRefunds.completeRefunds(
                         run.operations(),
@@ -237,7 +246,7 @@ public final class SubmissionService {
 
     /** Until then, the log stays readable by the first release. */
     private boolean isVersion2Scheduled() {
-        return partition.getState().getRules().getVersion2Height() != 0;
+        return partition.getState().getRules().getFirstHeight(2) != 0;
     }
 
     private void sendReceipt(Submission submission, Hash submissionHash, List<Decision> decisions) {

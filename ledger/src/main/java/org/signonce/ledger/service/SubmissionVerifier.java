@@ -129,6 +129,7 @@ final class SubmissionVerifier {
     private static boolean requiresVersion2(Operation operation) {
         return switch (operation) {
             case Operation.SetMinQuorumOverlap _, Operation.SetMinBond _, Operation.RevokeReversalKey _ -> true;
+            // The operations of an acquirer wait for version 3 instead.
             case Operation.Issue _,
                     Operation.Transfer _,
                     Operation.FundLocks _,
@@ -138,6 +139,8 @@ final class SubmissionVerifier {
                     Operation.PostBond _,
                     Operation.ReleaseBond _,
                     Operation.RegisterReversalKey _,
+                    Operation.RegisterAcquirer _,
+                    Operation.RotateReversalKey _,
                     Operation.RegisterOperator _,
                     Operation.RegisterCommittee _,
                     Operation.RetireCommittee _ -> false;

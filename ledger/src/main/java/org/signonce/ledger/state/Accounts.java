@@ -110,7 +110,8 @@ final class Accounts {
 
     /** Requires that all credits of batch {@code height} have arrived. */
     void releaseReserves(long height) {
-        reserves.releaseAmounts(height, row -> payDebts(new PublicKey(table.getHash(row, KEY))));
+        reserves.releaseAmounts(
+                height, row -> batch.getReleaseHeight(getKey(row), height) > height, row -> payDebts(getKey(row)));
     }
 
     /** Reports all debts to the partitions of their spends. It runs once, as the first batch of rules version 2 closes. */
@@ -194,6 +195,10 @@ final class Accounts {
     private void addToBalance(int row, long delta) {
         table.set(row, BALANCE, Math.addExact(table.get(row, BALANCE), delta));
         balanceTotal += delta;
+    }
+
+    private PublicKey getKey(int row) {
+        return new PublicKey(table.getHash(row, KEY));
     }
 
     private int findRow(PublicKey account) {

@@ -3,6 +3,7 @@ package org.signonce.ledger.state;
 import java.util.Arrays;
 import java.util.List;
 import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
@@ -43,7 +44,11 @@ public sealed interface Command extends Encodable {
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
             case FinishBatch.TAG -> new FinishBatch();
             case SealBatch.TAG -> new SealBatch(SealedBatch.readSummaries(reader));
-            case ScheduleRules.TAG -> new ScheduleRules(reader.readVarint());
+            case ScheduleRules.VERSION_2_TAG -> new ScheduleRules(2, reader.readVarint());
+            case ScheduleRules.VERSION_3_TAG -> new ScheduleRules(3, reader.readVarint());
+            case RegisterGenesisAcquirer.TAG ->
+                new RegisterGenesisAcquirer(
+                        new Operation.RegisterAcquirer(PublicKey.readFrom(reader), PublicKey.readFrom(reader)));
             case SetWindows.TAG -> new SetWindows(reader.readVarint(), reader.readVarint());
             case StakeGenesisBonds.TAG -> new StakeGenesisBonds(reader.readVarint());
             case HoldFunds.TAG -> HoldFunds.readFields(reader);
@@ -226,17 +231,32 @@ public sealed interface Command extends Encodable {
         }
     }
 
-    /** Starts rules version 2 with batch {@code height}. The first release cannot read a log that holds this command. */
-    record ScheduleRules(long height) implements Control {
-        private static final int TAG = 11;
+    /** Starts rules {@code version} with batch {@code height}. A release that lacks them cannot read this command. */
+    record ScheduleRules(int version, long height) implements Control {
+        private static final int VERSION_2_TAG = 11;
+        private static final int VERSION_3_TAG = 16;
+
+        public ScheduleRules {
+            Arguments.requireInRange("version", version, 2, 3);
+        }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(TAG).writeVarint(height);
+            writer.writeByte(version == 2 ? VERSION_2_TAG : VERSION_3_TAG).writeVarint(height);
         }
     }
 
-    /** Sets the reversal window from the next batch on, and the grace period of replaced reversal keys. */
+    /** Registers an acquirer of a new network on the issuer's behalf. */
+    record RegisterGenesisAcquirer(Operation.RegisterAcquirer registration) implements Control {
+        private static final int TAG = 17;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(registration.identityKey()).write(registration.reversalKey());
+        }
+    }
+
+    /** Sets the reversal window from the next batch on, and the grace period that rules version 2 gives a replaced key. */
     record SetWindows(long reversalWindowMillis, long gracePeriodMillis) implements Control {
         private static final int TAG = 12;
 

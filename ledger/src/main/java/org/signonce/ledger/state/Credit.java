@@ -34,7 +34,8 @@ sealed interface Credit extends Encodable {
                     ClaimPaymentNotice _,
                     DebtNotice _,
                     Policy _,
-                    BondPayer _ -> 0;
+                    BondPayer _,
+                    AcquirerChange _ -> 0;
         };
     }
 
@@ -70,6 +71,8 @@ sealed interface Credit extends Encodable {
                         PublicKey.readFrom(reader),
                         reader.readVarint(),
                         reader.readVarint());
+            case AcquirerChange.TAG ->
+                new AcquirerChange(PublicKey.readFrom(reader), Operation.readFrom(reader), reader.readVarint());
             default -> throw new DecodeException("unknown credit tag " + tag);
         };
     }
@@ -271,6 +274,20 @@ sealed interface Credit extends Encodable {
                     .write(payer)
                     .writeVarint(amount)
                     .writeVarint(height);
+        }
+    }
+
+    /**
+     * A binding, revocation, registration or rotation that partition 0 has accepted under rules version 3.
+     *
+     * @param extensionEndHeight for a rotation, the last batch of the reserves that it extends; otherwise 0
+     */
+    record AcquirerChange(PublicKey signer, Operation operation, long extensionEndHeight) implements Credit {
+        private static final int TAG = 49;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(signer).write(operation).writeVarint(extensionEndHeight);
         }
     }
 }

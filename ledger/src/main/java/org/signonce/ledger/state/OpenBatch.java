@@ -46,6 +46,7 @@ final class OpenBatch {
     private final Int2LongLinkedOpenHashMap pendingReservedCredits = new Int2LongLinkedOpenHashMap();
 
     private final Rules rules;
+    private final Acquirers acquirers;
     private final List<ByteWriter> pendingPages;
     private List<LongArrayList> pagePointersByTarget;
     private EntrySection section;
@@ -53,9 +54,15 @@ final class OpenBatch {
     private long netSent;
     private long windowEndHeight;
 
-    OpenBatch(LedgerRouting routing, HistoryFile history, AccountHistory accountHistory, Rules rules) {
+    OpenBatch(
+            LedgerRouting routing,
+            HistoryFile history,
+            AccountHistory accountHistory,
+            Rules rules,
+            Acquirers acquirers) {
         this.routing = routing;
         this.rules = rules;
+        this.acquirers = acquirers;
         this.parameters = routing.directory().parameters();
         this.history = history;
         this.accountHistory = accountHistory;
@@ -76,6 +83,19 @@ final class OpenBatch {
 
     boolean isVersion2() {
         return rules.isVersion2(height);
+    }
+
+    boolean isVersion3() {
+        return rules.isVersion3(height);
+    }
+
+    /** Returns the release height that a reserve of {@code account} has in this batch, given its original one. */
+    long getReleaseHeight(PublicKey account, long originalHeight) {
+        return originalHeight > 0
+                        && originalHeight < height
+                        && acquirers.isReserveExtended(account, originalHeight, height)
+                ? height
+                : originalHeight;
     }
 
     /** Returns the last batch of the reversal window of this batch's payments, or 0 if they have none. */
@@ -130,8 +150,9 @@ final class OpenBatch {
         creditAccount(account, new StoredMovement.Inline(movement), 0);
     }
 
-    /** Sends a credit that stays reserved until the end of batch {@code releaseHeight}, unless that has passed. */
-    void creditAccount(PublicKey account, StoredMovement movement, long releaseHeight) {
+    /** Sends a credit that stays reserved until the end of batch {@code originalReleaseHeight}, or of its extension. */
+    void creditAccount(PublicKey account, StoredMovement movement, long originalReleaseHeight) {
+        long releaseHeight = getReleaseHeight(account, originalReleaseHeight);
         int row = accountHistory.add(account, height, movement);
         long amount = movement.getSignedAmount();
         if (releaseHeight < height) {

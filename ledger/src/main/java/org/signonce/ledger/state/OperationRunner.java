@@ -28,7 +28,7 @@ final class OperationRunner {
     private final Bonds bonds;
     private final RegistryReplica registry;
     private final Reversals reversals;
-    private final ReversalKeys reversalKeys;
+    private final AcquirerOperations acquirers;
     private final PolicyPublisher policy;
     private final Rules rules;
     private final BatchArchive archive;
@@ -45,7 +45,7 @@ final class OperationRunner {
         reclaims = data.reclaims();
         bonds = data.bonds();
         registry = data.registry();
-        reversalKeys = data.reversalKeys();
+        acquirers = new AcquirerOperations(data);
         rules = data.rules();
         archive = data.archive();
         this.reversals = reversals;
@@ -70,10 +70,14 @@ final class OperationRunner {
             case Operation.PostBond posting ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
             case Operation.Refund refund -> runRefund(signed, refund, 0);
-            case Operation.RegisterReversalKey(PublicKey key) ->
-                runOnce(signed, /* recordsRefusal= */ false, () -> registerReversalKey(signed, key));
-            case Operation.RevokeReversalKey _ ->
-                runOnce(signed, /* recordsRefusal= */ false, () -> revokeReversalKey(signed));
+            case Operation.RegisterReversalKey registration ->
+                runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.bindAccount(signer, registration));
+            case Operation.RevokeReversalKey revocation ->
+                runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.revokeKey(signer, revocation));
+            case Operation.RotateReversalKey rotation ->
+                runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.rotateKey(signer, rotation));
+            case Operation.RegisterAcquirer registration ->
+                runAsIssuer(signed, () -> acquirers.registerAcquirer(signer, registration));
             case Operation.Issue issue -> runAsIssuer(signed, () -> issue(signed, issue));
             case Operation.ReleaseBond release -> runAsIssuer(signed, () -> releaseBond(signed, release.operator()));
             case Operation.RegisterOperator registration ->
@@ -102,6 +106,10 @@ final class OperationRunner {
         policy.setMinBond(minBond);
     }
 
+    void registerGenesisAcquirer(Operation.RegisterAcquirer registration) {
+        acquirers.registerAcquirer(parameters.issuerKey(), registration);
+    }
+
     void save(ByteWriter writer) {
         writer.writeVarint(issuedTotal);
     }
@@ -125,26 +133,6 @@ final class OperationRunner {
         return signed.signer().equals(parameters.issuerKey())
                 ? runOnce(signed, /* recordsRefusal= */ false, action)
                 : batch.decide(Outcome.UNAUTHORIZED);
-    }
-
-    private Outcome registerReversalKey(SignedOperation signed, PublicKey key) {
-        if (reversalKeys.isRevoked(key)) {
-            return Outcome.INVALID_TERMS;
-        }
-        // Under version 1, a key that is replaced in the batch of its registration never has authority.
-        if (batch.isVersion2()) {
-            reversalKeys.appendPendingKey(signed.signer(), key, batch.getHeight());
-        }
-        batch.broadcast(new Credit.Registration(signed.signer(), signed.operation()));
-        return Outcome.APPLIED;
-    }
-
-    private Outcome revokeReversalKey(SignedOperation signed) {
-        if (!batch.isVersion2()) {
-            return Outcome.INVALID_TERMS;
-        }
-        batch.broadcast(new Credit.Registration(signed.signer(), signed.operation()));
-        return Outcome.APPLIED;
     }
 
     private Outcome issue(SignedOperation signed, Operation.Issue issue) {

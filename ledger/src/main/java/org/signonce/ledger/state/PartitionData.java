@@ -27,7 +27,7 @@ record PartitionData(
         Rules rules,
         Reserves reserves,
         Claims claims,
-        ReversalKeys reversalKeys) {
+        Acquirers acquirers) {
     static PartitionData create(PartitionState.Setup setup, HistoryFile history) {
         NetworkParameters parameters = setup.routing().directory().parameters();
         NetworkId networkId = parameters.networkId();
@@ -35,7 +35,8 @@ record PartitionData(
         AccountHistory accountHistory = new AccountHistory(networkId, history, setup.hashSeed());
         Rules rules = new Rules(parameters.batchIntervalMillis());
         Reserves reserves = new Reserves();
-        OpenBatch batch = new OpenBatch(setup.routing(), history, accountHistory, rules);
+        Acquirers acquirers = new Acquirers();
+        OpenBatch batch = new OpenBatch(setup.routing(), history, accountHistory, rules, acquirers);
         RegistryReplica registry = new RegistryReplica(setup.routing().directory(), batch);
         LockTable locks = new LockTable(historyIndex, setup.hashSeed());
         SpendFeed spendFeed = new SpendFeed(batch, registry);
@@ -57,7 +58,7 @@ record PartitionData(
                 rules,
                 reserves,
                 new Claims(spends, batch),
-                new ReversalKeys());
+                acquirers);
     }
 
     List<LongTable> getTables() {
@@ -71,13 +72,13 @@ record PartitionData(
         rules.save(writer);
         reserves.save(writer);
         claims.save(writer);
-        reversalKeys.saveFormerKeys(writer);
+        acquirers.saveFormerKeys(writer);
         writer.write(registry.getPolicy());
         historyIndex.save(writer);
         batch.save(writer);
         archive.save(writer);
         registry.save(writer);
-        reversalKeys.save(writer);
+        acquirers.save(writer);
         accounts.save(writer);
         accountHistory.save(writer);
         locks.save(writer);
@@ -86,12 +87,12 @@ record PartitionData(
         evidenceFeed.save(writer);
     }
 
-    void restore(ByteReader reader, boolean isFirstRelease) {
-        if (!isFirstRelease) {
-            rules.restore(reader);
+    void restore(ByteReader reader, int rulesVersion) {
+        if (rulesVersion >= 2) {
+            rules.restore(reader, rulesVersion);
             reserves.restore(reader);
             claims.restore(reader);
-            reversalKeys.restoreFormerKeys(reader);
+            acquirers.restoreFormerKeys(reader);
             registry.setPolicy((Credit.Policy) Credit.readFrom(reader));
         }
         historyIndex.restore(reader);
@@ -99,12 +100,12 @@ record PartitionData(
         spendFeed.restore();
         archive.restore(reader);
         registry.restore(reader);
-        reversalKeys.restore(reader);
+        acquirers.restore(reader, rulesVersion);
         accounts.restore(reader);
         accountHistory.restore(reader);
         locks.restore(reader);
         reclaims.restore(reader);
-        bonds.restore(reader, isFirstRelease);
+        bonds.restore(reader, /* isFirstRelease= */ rulesVersion == 1);
         evidenceFeed.restore(reader);
     }
 }

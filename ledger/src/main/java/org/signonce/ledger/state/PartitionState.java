@@ -75,6 +75,20 @@ public final class PartitionState {
                 && data.bonds().getTotal() == 0;
     }
 
+    /**
+     * Returns whether {@code operation} has to wait for rules version 3. Partition 0 applies their changes of an acquirer at
+     * once, so those wait until the registrations of the last earlier batch are applied.
+     */
+    public boolean awaitsRules(Operation operation) {
+        boolean isActive = data.rules().isVersion3(getCreditedHeight() + 1);
+        if (operation instanceof Operation.RegisterReversalKey || operation instanceof Operation.RevokeReversalKey) {
+            return !isActive && data.batch().isVersion3();
+        }
+        return !isActive
+                && (operation instanceof Operation.RegisterAcquirer
+                        || operation instanceof Operation.RotateReversalKey);
+    }
+
     public PartitionView getView() {
         return view;
     }
@@ -94,7 +108,7 @@ public final class PartitionState {
     /** Makes queries show a registration that partition 0 has committed. It affects no decision, so it is not logged. */
     public void addPendingReversalKey(PendingReversalKey pending) {
         if (pending.height() > getCreditedHeight()) {
-            data.reversalKeys().addPendingKey(pending);
+            data.acquirers().addPendingKey(pending);
         }
     }
 
@@ -144,9 +158,13 @@ public final class PartitionState {
         getClosedBatch().save(writer);
     }
 
-    /** Requires that no command has been applied and that the tables are restored. */
-    public void restore(ByteReader reader, boolean isFirstRelease) {
-        data.restore(reader, isFirstRelease);
+    /**
+     * Requires that no command has been applied and that the tables are restored.
+     *
+     * @param rulesVersion the newest that the writer of the snapshot knew
+     */
+    public void restore(ByteReader reader, int rulesVersion) {
+        data.restore(reader, rulesVersion);
         settlement.restore(reader);
         operationRunner.restore(reader);
         closedBatch = ClosedBatch.restore(reader, history);
@@ -160,7 +178,9 @@ public final class PartitionState {
             case Command.ApplyCredits page -> applyCredits(page, logPosition);
             case Command.FinishBatch _ -> finishBatch();
             case Command.SealBatch seal -> sealBatch(seal.summaries());
-            case Command.ScheduleRules(long height) -> data.rules().scheduleVersion2(height);
+            case Command.ScheduleRules schedule -> data.rules().scheduleVersion(schedule);
+            case Command.RegisterGenesisAcquirer genesis ->
+                operationRunner.registerGenesisAcquirer(genesis.registration());
             case Command.SetWindows windows ->
                 data.rules().setWindows(data.batch().getHeight() + 1, windows);
             case Command.StakeGenesisBonds(long minBond) -> operationRunner.stakeGenesisBonds(minBond);
@@ -185,7 +205,7 @@ public final class PartitionState {
                             data.archive().getSealedHeight(),
                             hasDueReclaims()));
         }
-        if (close.height() == data.rules().getVersion2Height()) {
+        if (close.height() == data.rules().getFirstHeight(2)) {
             migration.migrateState();
         }
         data.bonds().payDueClaims(close.claimWindowMillis());
@@ -241,9 +261,14 @@ public final class PartitionState {
             case Credit.ClaimPaymentNotice notice -> reversals.applyNotice(notice);
             case Credit.Conviction(Evidence evidence) -> data.registry().convict(evidence);
             case Credit.Registration(PublicKey account, Operation.RegisterReversalKey(PublicKey key)) ->
-                data.reversalKeys().register(account, key, data.rules().getGraceEndHeight(getClosedHeight()));
+                data.acquirers().replaceKey(account, key, data.rules().getGraceEndHeight(getClosedHeight()));
             case Credit.Registration(PublicKey key, Operation.RevokeReversalKey _) ->
-                data.reversalKeys().revoke(key);
+                data.acquirers().revokeKey(key);
+            case Credit.AcquirerChange change -> {
+                if (!isCoordinator()) {
+                    data.acquirers().apply(change, getClosedHeight());
+                }
+            }
             case Credit.Registration registration -> data.registry().apply(registration, getClosedHeight());
             case Credit.Policy received -> {
                 // The coordinator's own copy may already be newer.
@@ -257,8 +282,8 @@ public final class PartitionState {
     private void finishBatch() {
         getClosedBatch().finish();
         data.accounts().releaseReserves(getClosedHeight());
-        data.reversalKeys().removePendingKeys(getClosedHeight());
-        if (getClosedHeight() == data.rules().getVersion2Height()) {
+        data.acquirers().removePendingKeys(getClosedHeight());
+        if (getClosedHeight() == data.rules().getFirstHeight(2)) {
             data.bonds().attributeEarlierPostings();
         }
     }

@@ -9,6 +9,7 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.CertificateEffect;
@@ -78,7 +79,7 @@ public final class PartitionView {
         return new AccountStatus(
                 data.accounts().getBalance(account),
                 data.accounts().getDebt(account),
-                data.reversalKeys().findNewestKey(account));
+                data.acquirers().findNewestKey(account));
     }
 
     public AccountDetails getAccountDetails(PublicKey account) {
@@ -90,19 +91,23 @@ public final class PartitionView {
     }
 
     public @Nullable PendingReversalKey findPendingReversalKey(PublicKey account) {
-        return data.reversalKeys().findPendingKey(account);
+        return data.acquirers().findPendingKey(account);
     }
 
     public ReversalKeyPage getReversalKeyAccounts(ReversalKeyQuery query) {
-        return data.reversalKeys().getAccounts(query, data.archive().getSealedHeight());
+        return data.acquirers().listAccounts(query, data.archive().getSealedHeight());
+    }
+
+    public @Nullable AcquirerStatus findAcquirer(PublicKey key) {
+        return data.acquirers().findStatus(key);
     }
 
     public NetworkPolicy getPolicy() {
         RegistryReplica registry = data.registry();
         Command.SetWindows windows = data.rules().findWindows();
         return new NetworkPolicy(
-                data.batch().isVersion2() ? 2 : 1,
-                data.rules().getVersion2Height(),
+                data.batch().isVersion3() ? 3 : data.batch().isVersion2() ? 2 : 1,
+                data.rules().getFirstHeight(2),
                 registry.getPolicy().minQuorumOverlap(),
                 registry.getPolicy().minBond(),
                 windows == null ? 0 : windows.reversalWindowMillis(),

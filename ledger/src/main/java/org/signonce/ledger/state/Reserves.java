@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.codec.ByteReader;
@@ -64,14 +65,21 @@ final class Reserves {
         addToTotal(row, delta);
     }
 
-    /** Releases the reserves of batch {@code height}, and passes each affected row to {@code onReleased}. */
-    void releaseAmounts(long height, IntConsumer onReleased) {
+    /**
+     * Releases the reserves of batch {@code height}, and passes each affected row to {@code onReleased}. The reserve of a row
+     * that matches {@code isExtended} moves to the next batch instead.
+     */
+    void releaseAmounts(long height, IntPredicate isExtended, IntConsumer onReleased) {
         releaseHeightsByHoldId.values().removeIf(releaseHeight -> releaseHeight == height);
         Int2LongLinkedOpenHashMap amounts = amountsByReleaseHeight.remove(height);
         if (amounts != null) {
             amounts.int2LongEntrySet().fastForEach(entry -> {
                 addToTotal(entry.getIntKey(), -entry.getLongValue());
-                onReleased.accept(entry.getIntKey());
+                if (isExtended.test(entry.getIntKey())) {
+                    add(entry.getIntKey(), entry.getLongValue(), height + 1);
+                } else {
+                    onReleased.accept(entry.getIntKey());
+                }
             });
         }
     }

@@ -31,7 +31,7 @@ final class Reversals {
     private final SpendRecords spends;
     private final Claims claims;
     private final HistoryIndex historyIndex;
-    private final ReversalKeys keys;
+    private final Acquirers acquirers;
     private final OpenBatch batch;
     private final BatchArchive archive;
     private final Rules rules;
@@ -41,7 +41,7 @@ final class Reversals {
         spends = data.spends();
         claims = data.claims();
         historyIndex = data.historyIndex();
-        keys = data.reversalKeys();
+        acquirers = data.acquirers();
         batch = data.batch();
         archive = data.archive();
         rules = data.rules();
@@ -49,8 +49,9 @@ final class Reversals {
 
     Decision reverse(PublicKey signer, Spend spend) {
         boolean isCurrentKey = isCurrentKey(signer, spend);
-        long graceEndHeight =
-                isCurrentKey ? 0 : keys.getGraceEndHeight(spend.payee().key(), signer);
+        long graceEndHeight = isCurrentKey || batch.isVersion3()
+                ? 0
+                : acquirers.getGraceEndHeight(spend.payee().key(), signer);
         List<LockEntry> inputLocks = new ArrayList<>();
         Outcome refusal = checkRequest(isCurrentKey || graceEndHeight > 0, spend, inputLocks);
         if (refusal != null) {
@@ -146,14 +147,18 @@ final class Reversals {
             orderRefund(
                     request,
                     annotation,
-                    owner.equals(notice.payee()) ? 0 : rules.getWindowEndHeight(annotation.claim.height()));
+                    owner.equals(notice.payee()) ? 0 : getWindowEndHeight(notice.payee(), annotation.claim));
         }
         spends.replaceAnnotation(notice.spendId(), annotation);
     }
 
-    /** Returns the last batch of the reversal window of {@code spend}, or 0 if it has none. */
+    /** Returns the last batch of the reversal window of {@code spend}, 0 if it has none, or the open batch while it is extended. */
     long getWindowEndHeight(Spend spend, Decision certificate) {
-        return spend.isMerchantPayment() ? rules.getWindowEndHeight(certificate.height()) : 0;
+        return spend.isMerchantPayment() ? getWindowEndHeight(spend.payee().key(), certificate) : 0;
+    }
+
+    private long getWindowEndHeight(PublicKey payee, Decision certificate) {
+        return batch.getReleaseHeight(payee, rules.getWindowEndHeight(certificate.height()));
     }
 
     /** Funds the refund from the payer's reserve with {@code releaseHeight}, or makes it a debt if that is released. */
@@ -181,8 +186,8 @@ final class Reversals {
     }
 
     /**
-     * Returns whether the gateways of a replaced key can have taken the spend before its grace period ended. A spend
-     * without a certificate has no height, but it is no older than its locks.
+     * Under rules version 2, returns whether the gateways of a replaced key can have taken the spend before its grace
+     * period ended. A spend without a certificate has no height, but it is no older than its locks.
      */
     private static boolean couldHaveAccepted(
             long graceEndHeight, @Nullable Decision certificate, List<LockEntry> inputLocks) {
@@ -197,7 +202,7 @@ final class Reversals {
 
     private boolean isCurrentKey(PublicKey signer, Spend spend) {
         PublicKey payee = spend.payee().key();
-        return signer.equals(payee) || signer.equals(keys.findKey(payee));
+        return signer.equals(payee) || signer.equals(acquirers.findKey(payee));
     }
 
     private @Nullable Outcome checkRequest(boolean isAuthorized, Spend spend, List<LockEntry> inputLocks) {

@@ -8,8 +8,8 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 
 /**
- * Which settlement rules apply to a batch. Version 2 starts at a logged height, the same in all partitions, so a log
- * of the first release replays to the batches that were signed.
+ * Which settlement rules apply to a batch. Each version starts at a logged height, the same in all partitions, so a log
+ * of an earlier release replays to the batches that were signed.
  */
 public final class Rules {
     /** A reserve is summed per payee and period, and a reversal window spans at most this many periods. */
@@ -21,14 +21,15 @@ public final class Rules {
     private final TreeMap<Long, Command.SetWindows> windowsByHeight = new TreeMap<>();
 
     private long version2Height;
+    private long version3Height;
 
     Rules(long batchIntervalMillis) {
         this.batchIntervalMillis = batchIntervalMillis;
     }
 
-    /** Returns the first batch under version 2, or 0 while none is scheduled. */
-    public long getVersion2Height() {
-        return version2Height;
+    /** Returns the first batch under {@code version}, which is 2 or 3, or 0 while none is scheduled. */
+    public long getFirstHeight(int version) {
+        return version == 2 ? version2Height : version3Height;
     }
 
     /** Returns the newest logged windows, or null if there are none. */
@@ -40,8 +41,16 @@ public final class Rules {
         return version2Height != 0 && height >= version2Height;
     }
 
-    void scheduleVersion2(long height) {
-        version2Height = height;
+    boolean isVersion3(long height) {
+        return version3Height != 0 && height >= version3Height;
+    }
+
+    void scheduleVersion(Command.ScheduleRules schedule) {
+        if (schedule.version() == 2) {
+            version2Height = schedule.height();
+        } else {
+            version3Height = schedule.height();
+        }
     }
 
     void setWindows(long firstHeight, Command.SetWindows windows) {
@@ -68,12 +77,13 @@ public final class Rules {
     }
 
     void save(ByteWriter writer) {
-        writer.writeVarint(version2Height).writeVarint(windowsByHeight.size());
+        writer.writeVarint(version2Height).writeVarint(version3Height).writeVarint(windowsByHeight.size());
         windowsByHeight.forEach((height, windows) -> writer.writeVarint(height).write(windows));
     }
 
-    void restore(ByteReader reader) {
+    void restore(ByteReader reader, int rulesVersion) {
         version2Height = reader.readVarint();
+        version3Height = rulesVersion >= 3 ? reader.readVarint() : 0;
         SnapshotParts.readEach(
                 reader,
                 () -> windowsByHeight.put(reader.readVarint(), (Command.SetWindows) Command.CODEC.read(reader)));

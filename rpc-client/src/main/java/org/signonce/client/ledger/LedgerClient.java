@@ -15,6 +15,7 @@ import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ClaimTotals;
@@ -238,6 +239,11 @@ public final class LedgerClient {
     /** Returns, for each spend, up to four settled certificates that conflict with it. */
     public void findConflicts(List<Spend> spends, Consumer<CallResult<List<List<Certificate>>>> callback) {
         spendQueries.findConflicts(spends, callback);
+    }
+
+    /** Fails with {@code NOT_FOUND} unless {@code key} is an acquirer's identity key or one of its reversal keys. */
+    public void getAcquirer(PublicKey key, Consumer<CallResult<AcquirerStatus>> callback) {
+        caller.call(LedgerRouting.COORDINATOR_PARTITION, LedgerMethods.GET_ACQUIRER, key, callback);
     }
 
     public void getRegistry(Consumer<CallResult<Registry>> callback) {

@@ -46,6 +46,8 @@ public record LedgerRouting(NetworkDirectory directory) {
             case Operation.ReleaseBond _,
                     Operation.RegisterReversalKey _,
                     Operation.RevokeReversalKey _,
+                    Operation.RegisterAcquirer _,
+                    Operation.RotateReversalKey _,
                     Operation.RegisterOperator _,
                     Operation.RegisterCommittee _,
                     Operation.RetireCommittee _,

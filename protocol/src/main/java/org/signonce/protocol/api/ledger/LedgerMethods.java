@@ -151,6 +151,10 @@ public final class LedgerMethods {
             Codec.of(ReversalKeyQuery::readFrom),
             Codec.of(ReversalKeyPage::readFrom));
 
+    /** Takes an identity key, or a current or earlier reversal key. Any partition answers. */
+    public static final Method<PublicKey, AcquirerStatus> GET_ACQUIRER =
+            define(333, "get_acquirer", PublicKey.CODEC, Codec.of(AcquirerStatus::readFrom));
+
     private LedgerMethods() {}
 
     private static <Q, R> Method<Q, R> define(int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {

@@ -1,6 +1,7 @@
 package org.signonce.protocol.api.ledger;
 
 import java.util.List;
+import java.util.Objects;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Spend;
@@ -33,6 +34,8 @@ public sealed interface Operation extends Encodable {
                 new SetMinQuorumOverlap(reader.readBoundedInt("quorum overlap", Integer.MAX_VALUE));
             case SetMinBond.TAG -> new SetMinBond(reader.readVarint());
             case RevokeReversalKey.TAG -> new RevokeReversalKey();
+            case RegisterAcquirer.TAG -> new RegisterAcquirer(PublicKey.readFrom(reader), PublicKey.readFrom(reader));
+            case RotateReversalKey.TAG -> new RotateReversalKey(PublicKey.readFrom(reader), PublicKey.readFrom(reader));
             default -> throw new DecodeException("unknown operation tag " + tag);
         };
     }
@@ -158,7 +161,10 @@ public sealed interface Operation extends Encodable {
         }
     }
 
-    /** Lets {@code reversalKey} reverse and refund payments to the signer from the next batch on, replacing any other. */
+    /**
+     * Binds the signer's account for ever to the acquirer whose current key is {@code reversalKey}. That acquirer may
+     * reverse and refund payments to the account from the next batch on.
+     */
     record RegisterReversalKey(PublicKey reversalKey) implements Operation {
         private static final int TAG = 9;
 
@@ -231,8 +237,8 @@ public sealed interface Operation extends Encodable {
     }
 
     /**
-     * Permanently ends the signer's authority as a reversal key, current or replaced, from the next batch on. Only the key
-     * itself can sign, so no merchant can prevent the reversal of a failed tap.
+     * Permanently ends the authority of the signer, an acquirer's current reversal key, from the next batch on. The
+     * reserves of its merchants do not expire until one reversal window after the {@link RotateReversalKey rotation}.
      */
     record RevokeReversalKey() implements Operation {
         private static final int TAG = 15;
@@ -240,6 +246,35 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG);
+        }
+    }
+
+    /** Names the offline key that may rotate {@code reversalKey} and its successors. The issuer signs. */
+    record RegisterAcquirer(PublicKey identityKey, PublicKey reversalKey) implements Operation {
+        private static final int TAG = 16;
+
+        public RegisterAcquirer {
+            if (identityKey.equals(Objects.requireNonNull(reversalKey))) {
+                throw new IllegalArgumentException("identityKey must differ from reversalKey, got " + identityKey);
+            }
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(identityKey).write(reversalKey);
+        }
+    }
+
+    /**
+     * Revokes {@code currentKey}, and gives its authority over all merchants and past payments to {@code newKey} from the
+     * next batch on. The acquirer's identity key signs.
+     */
+    record RotateReversalKey(PublicKey currentKey, PublicKey newKey) implements Operation {
+        private static final int TAG = 17;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(currentKey).write(newKey);
         }
     }
 }

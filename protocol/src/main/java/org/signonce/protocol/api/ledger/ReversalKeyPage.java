@@ -1,7 +1,6 @@
 package org.signonce.protocol.api.ledger;
 
 import java.util.List;
-import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -23,11 +22,6 @@ public record ReversalKeyPage(List<PublicKey> accounts, long checksum, long seal
                 reader.readList("account count", ReversalKeyQuery.MAX_LIMIT, PublicKey::readFrom),
                 reader.readLong(),
                 reader.readVarint());
-    }
-
-    /** Returns the ledger time for which a replaced key can still reverse newly certified spends. */
-    public static long getGracePeriodMillis(NetworkParameters parameters) {
-        return Math.multiplyExact(2, parameters.acceptMarginMillis());
     }
 
     @Override

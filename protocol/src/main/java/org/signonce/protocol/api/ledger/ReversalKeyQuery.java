@@ -8,7 +8,7 @@ import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.PublicKey;
 
 /**
- * Asks for the accounts whose current reversal key is {@code reversalKey}.
+ * Asks for the accounts whose payments a gateway with {@code reversalKey} may accept.
  *
  * @param previousAccount the last account of the previous page, or null for the first page
  * @param limit 0 asks only for the checksum

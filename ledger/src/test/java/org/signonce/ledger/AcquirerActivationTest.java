@@ -1,0 +1,160 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.SignedHeader;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.ReversalKeyPage;
+import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.SealedBatch;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * Starts rules version 3 on disks that commit e7ea293 wrote. Never regenerate them. They hold:
+ *
+ * <ul>
+ *   <li>a merchant that replaced its key, and two payments of 10 that the replaced key reversed, before and after the snapshot;
+ *   <li>a merchant whose key was revoked, with a settled payment of 700;
+ *   <li>the revocation of a key that no account had registered.
+ * </ul>
+ */
+class AcquirerActivationTest {
+    private static final Path ARCHIVE = Path.of("src/test/resources/released-ledger-2.zip");
+
+    private final SigningKey owner = createKey(1);
+    private final SigningKey merchant = createKey(2);
+    private final SigningKey replacedKey = createKey(3);
+    private final SigningKey currentKey = createKey(4);
+    private final SigningKey revokedMerchant = createKey(5);
+    private final SigningKey identityKey = createKey(8);
+    private final SigningKey newKey = createKey(9);
+    private final Operation registration =
+            new Operation.RegisterAcquirer(identityKey.getPublicKey(), currentKey.getPublicKey());
+
+    private SimulatedLedger ledger;
+    private SignedHeader releasedHeader;
+    private SimulatedLedger.OwnedLock lock;
+    private Spend settled;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void releasedAccountsAreBoundToTheirCurrentKeys(boolean hasSnapshots) throws IOException {
+        loadDisks(1, hasSnapshots);
+        ledger.restartAll();
+        ledger.apply(registration, ledger.keys.issuerKey);
+        ledger.restartAll();
+
+        SealedBatch batch = ledger.call(
+                callback -> ledger.client.getBatch(1, releasedHeader.header().height(), callback));
+        assertThat(batch.header().header()).isEqualTo(releasedHeader.header());
+        assertThat(ledger.getBalance(owner)).isEqualTo(20);
+        assertThat(registerKey(merchant, replacedKey).outcome()).isEqualTo(Outcome.ALREADY_REGISTERED);
+        SignedSpend tap = ledger.createSpend(lock, 1000, 90_000, merchant);
+        assertThat(reverseSpend(tap.spend(), replacedKey)).isEqualTo(Outcome.UNAUTHORIZED);
+        assertThat(ledger.submit(ledger.certify(tap)).outcome()).isEqualTo(Outcome.SETTLED);
+
+        assertThat(registerKey(revokedMerchant, currentKey).outcome()).isEqualTo(Outcome.APPLIED);
+        ledger.apply(new Operation.RotateReversalKey(currentKey.getPublicKey(), newKey.getPublicKey()), identityKey);
+        assertThat(Stream.of(settled, tap.spend()).map(spend -> reverseSpend(spend, newKey)))
+                .containsOnly(Outcome.REFUND_DUE);
+    }
+
+    @Test
+    void registrationOfAnAcquirerIsRetryableUntilEveryPrimaryIsUpgraded() throws IOException {
+        loadDisks(1, true);
+        ledger.releasedMachines.add(ledger.getPrimary(2));
+        ledger.restartAll();
+        SignedOperation signed = ledger.client.signOperation(registration, ledger.keys.issuerKey);
+
+        assertThat(ledger.<Decision>tryCall(callback -> ledger.client.submitOperation(signed, callback)))
+                .matches(result -> result instanceof CallResult.Failure<Decision> failure
+                        && failure.code().isRetryable());
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(2);
+
+        ledger.releasedMachines.clear();
+        ledger.restartAll();
+        assertThat(ledger.submit(signed).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    /** A paused partition keeps the last batch of version 2 unfinished while partition 0 has opened the next. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void partitionsAgreeOnAKeyThatIsReplacedAroundTheActivation(long seed) throws IOException {
+        loadDisks(seed, true);
+        ledger.restartAll();
+        // Each account registers twice, so that one of them does so on both sides of the activation.
+        Map<PublicKey, PublicKey> keysByAccount = new LinkedHashMap<>();
+        for (int step = 0; step < 200; step++) {
+            if (step % 10 == 0) {
+                ledger.getPrimary(1).pause();
+                ledger.simulation.schedule(Duration.ofMillis(400), ledger.getPrimary(1)::resume);
+            }
+            for (int index = step; index <= step + 1; index++) {
+                SigningKey account = createKey(100 + index);
+                SigningKey key = createKey(1000 + step + index);
+                if (registerKey(account, key).outcome() == Outcome.APPLIED) {
+                    keysByAccount.put(account.getPublicKey(), key.getPublicKey());
+                }
+            }
+            ledger.simulation.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(3);
+        keysByAccount.forEach((account, key) -> {
+            var query = new ReversalKeyQuery(key, null, 8);
+            assertThat(Stream.of(0, 1, 2)
+                            .map(partition -> ledger.<ReversalKeyPage>call(callback ->
+                                            ledger.client.getReversalKeyAccounts(partition, query, callback))
+                                    .accounts()))
+                    .containsOnly(List.of(account));
+        });
+    }
+
+    private Decision registerKey(SigningKey account, SigningKey key) {
+        return ledger.submit(new Operation.RegisterReversalKey(key.getPublicKey()), account);
+    }
+
+    private Outcome reverseSpend(Spend spend, SigningKey signer) {
+        return ledger.submit(new Operation.Reverse(spend), signer).outcome();
+    }
+
+    private void loadDisks(long seed, boolean hasSnapshots) throws IOException {
+        ledger = new SimulatedLedger(new TestNetwork(1), seed, 3, 1);
+        try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
+            ledger.loadDisks(archive, hasSnapshots);
+            var expected = new ByteReader(ledger.keys.networkId, Files.readAllBytes(archive.getPath("expected")));
+            releasedHeader = SignedHeader.readFrom(expected);
+            Lock storedLock = Lock.readFrom(expected);
+            lock = new SimulatedLedger.OwnedLock(owner, storedLock, storedLock.computeId(ledger.keys.networkId));
+            settled = Spend.readFrom(expected);
+        }
+    }
+
+    private static SigningKey createKey(int index) {
+        return SigningKey.generate(new Random(2000 + index));
+    }
+}
