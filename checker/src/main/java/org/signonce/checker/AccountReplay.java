@@ -130,10 +130,14 @@ final class AccountReplay {
         }
     }
 
-    /** Releases the reserves whose last batch precedes {@code height}. */
+    /** Releases the reserves whose last batch, after any extension, precedes {@code height}. */
     private void releaseReserves(long height) {
         while (!reservesByReleaseHeight.isEmpty() && reservesByReleaseHeight.firstKey() < height) {
-            unavailableAmount -= reservesByReleaseHeight.pollFirstEntry().getValue();
+            Map.Entry<Long, Long> reserve = reservesByReleaseHeight.pollFirstEntry();
+            unavailableAmount -= reserve.getValue();
+            if (context.acquirers().isReserveExtended(account, reserve.getKey(), height)) {
+                changeReserve(height, reserve.getValue());
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.DomainHasher;
 import org.signonce.checker.wire.LedgerEntry;
 import org.signonce.checker.wire.LedgerEntry.AccountCredit;
+import org.signonce.checker.wire.LedgerEntry.AcquirerChange;
 import org.signonce.checker.wire.LedgerEntry.BondCredit;
 import org.signonce.checker.wire.LedgerEntry.BondPosting;
 import org.signonce.checker.wire.LedgerEntry.BondRelease;
@@ -148,7 +149,13 @@ final class BatchReplay {
             case RefundRequest(var spendId, var payer, var owner, long amount) ->
                 sendRefund(spendId, payer, owner, -amount);
             case Claim claim -> receiveCredit(CLAIM_KIND ^ claim.payee().word0(), claim.spendId(), claim.amount());
-            case ClaimCancellation _, Conviction _, CommitteeRegistration _, ClaimPromotion _, Policy _, Ignored _ -> {}
+            case ClaimCancellation _,
+                    Conviction _,
+                    CommitteeRegistration _,
+                    ClaimPromotion _,
+                    Policy _,
+                    AcquirerChange _,
+                    Ignored _ -> {}
         }
     }
 

@@ -42,6 +42,8 @@ enum Check {
     RESERVE_MOVED("reserves"),
     REFUND_UNFUNDED("reserves"),
 
+    ACQUIRER_CHANGED("acquirers"),
+    ROTATION_UNAUTHORIZED("acquirers"),
     INVALID_REQUEST_ACCEPTED("validity"),
 
     ACCEPTED_TWICE("exactly_once"),

@@ -11,6 +11,7 @@ record CheckContext(
         BondChecker bonds,
         ClaimChecker claims,
         PolicyChecker policy,
+        AcquirerChecker acquirers,
         LedgerChecker ledger,
         ReturnDeadlines deadlines,
         OutageIntervals ledgerOutages,
@@ -29,6 +30,7 @@ record CheckContext(
                 bonds,
                 new ClaimChecker(bonds, findings),
                 new PolicyChecker(facts, committees, bonds, findings),
+                new AcquirerChecker(facts, findings),
                 ledger,
                 new ReturnDeadlines(facts),
                 new OutageIntervals(),
@@ -44,6 +46,7 @@ record CheckContext(
             policy.applyEntry(entry, height);
         });
         claims.finishPayout();
+        acquirers.replayChanges();
     }
 
     /** A history ends with the newest sealed batch, which confirms the one {@code confirmationDepth - 1} before it. */

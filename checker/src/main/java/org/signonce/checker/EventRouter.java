@@ -15,6 +15,7 @@ import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.DomainHasher;
 import org.signonce.checker.wire.LedgerEntry;
 import org.signonce.checker.wire.LedgerEntry.AccountCredit;
+import org.signonce.checker.wire.LedgerEntry.AcquirerChange;
 import org.signonce.checker.wire.LedgerEntry.BondCredit;
 import org.signonce.checker.wire.LedgerEntry.BondPosting;
 import org.signonce.checker.wire.LedgerEntry.BondRelease;
@@ -206,6 +207,11 @@ final class EventRouter {
             case PartialPayment _, Claim _, ClaimPromotion _, ClaimCancellation _, ClaimPayment _ ->
                 routeToNetwork(entry, location);
             case Conviction conviction -> checkConviction(conviction);
+            case AcquirerChange change -> {
+                if (isFirstPass) {
+                    context.acquirers().addChange(change, location.partition(), location.height(), location.order());
+                }
+            }
             case Ignored _ -> {}
         }
     }

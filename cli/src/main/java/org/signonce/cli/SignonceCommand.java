@@ -1,6 +1,7 @@
 package org.signonce.cli;
 
 import java.nio.file.Path;
+import org.signonce.cli.cluster.AcquirerCommand;
 import org.signonce.cli.cluster.BondCommand;
 import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.CommitteeCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             WalletCommand.class,
             MerchantCommand.class,
+            AcquirerCommand.class,
             EvidenceCommand.class,
             ClusterCommand.class,
             ConsoleCommand.class,

@@ -2,6 +2,7 @@ package org.signonce.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
@@ -10,6 +11,7 @@ import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
@@ -87,6 +89,14 @@ public final class Ledger implements AutoCloseable {
         return call(callback -> client.getClaimTotals(payee, callback));
     }
 
+    /** Takes an acquirer's identity key, or its current or an earlier reversal key. */
+    public Optional<AcquirerStatus> findAcquirer(PublicKey key) {
+        CallResult<AcquirerStatus> result = loop.environment().await(callback -> client.getAcquirer(key, callback));
+        return result instanceof CallResult.Failure<AcquirerStatus> failure && failure.code() == ErrorCode.NOT_FOUND
+                ? Optional.empty()
+                : Optional.of(result.getOrThrow());
+    }
+
     public NetworkPolicy getPolicy() {
         return call(callback -> client.getPolicy(callback));
     }
@@ -105,10 +115,15 @@ public final class Ledger implements AutoCloseable {
 
     /** Waits until every partition knows that batch {@code height} is confirmed. */
     public void awaitConfirmed(long height, Duration timeout) {
+        awaitSealed(height + client.getRouting().directory().parameters().confirmationDepth() - 1, timeout);
+    }
+
+    /** Waits until batch {@code height} is sealed in every partition. */
+    public void awaitSealed(long height, Duration timeout) {
         loop.await(
                 () -> Futures.collect(IntStream.range(0, client.getRouting().getPartitionCount())
                         .mapToObj(partition -> Futures.<PartitionStatus>call(
-                                callback -> client.awaitConfirmed(partition, height, callback)))
+                                callback -> client.awaitSealed(partition, height, callback)))
                         .toList()),
                 timeout);
     }

@@ -1,5 +1,6 @@
 package org.signonce.cluster;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -11,6 +12,7 @@ import org.signonce.runtime.config.ConfigException;
 public final class KeyFiles {
     public static final String SIGNING_KEY = "signing.key";
     public static final String ISSUER_KEY = "issuer.key";
+    public static final String IDENTITY_KEY = "identity.key";
     public static final String TOKEN_SECRET = "token.secret";
 
     private static final int SECRET_BYTES = SigningKey.SEED_BYTES;
@@ -35,6 +37,10 @@ public final class KeyFiles {
             throw new ConfigException("%s must hold %d hexadecimal digits".formatted(file, 2 * SECRET_BYTES), null);
         }
         return HexFormat.of().parseHex(text);
+    }
+
+    public static SigningKey readOrGenerateSigningKey(Path file) {
+        return Files.exists(file) ? readSigningKey(file) : generateSigningKey(file);
     }
 
     public static SigningKey readSigningKey(Path file) {

@@ -45,6 +45,7 @@ public record OrganizationDirectory(Path path) {
             KeyFiles.generateSecret(path.resolve(KeyFiles.SIGNING_KEY));
         }
         if (role == Role.GATEWAY) {
+            KeyFiles.generateSecret(path.resolve(KeyFiles.IDENTITY_KEY));
             KeyFiles.generateSecret(path.resolve(KeyFiles.TOKEN_SECRET));
             TokenFiles.ofDirectory(path).writeRevocations(List.of());
         }

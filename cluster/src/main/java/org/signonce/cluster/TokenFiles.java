@@ -5,27 +5,20 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
-import org.signonce.runtime.storage.IoQueue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * An acquirer's token secret, and the list of revoked API keys in the same directory. The list is required even if it is
  * empty, so that a gateway to which it was not copied cannot accept revoked keys.
  */
 public record TokenFiles(Path secretFile) {
-    private static final Logger LOG = LoggerFactory.getLogger(TokenFiles.class);
+
     private static final String REVOCATION_FILE_NAME = "revocations.json";
-    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
     private record Content(List<CredentialScope> revocations) {
         Content {
@@ -76,24 +69,6 @@ public record TokenFiles(Path secretFile) {
     /** Applies the list to {@code authority} now and once a second. Only the first read throws for an invalid file. */
     public void watchRevocations(Environment environment, TokenAuthority authority) {
         authority.setRevocations(readRevocations());
-        scheduleReload(environment, environment.getStorage().createIoQueue(), authority);
-    }
-
-    private void scheduleReload(Environment environment, IoQueue queue, TokenAuthority authority) {
-        environment.schedule(
-                RELOAD_INTERVAL,
-                () -> queue.submit(this::tryReadRevocations, revocations -> {
-                    revocations.ifPresent(authority::setRevocations);
-                    scheduleReload(environment, queue, authority);
-                }));
-    }
-
-    private Optional<List<CredentialScope>> tryReadRevocations() {
-        try {
-            return Optional.of(readRevocations());
-        } catch (ConfigException exception) {
-            LOG.warn("Keeping the previous revocations: {}", exception.getMessage());
-            return Optional.empty();
-        }
+        FileReloader.watchFile(environment, this::readRevocations, authority::setRevocations);
     }
 }

@@ -1,5 +1,6 @@
 package org.signonce.gateway;
 
+import java.util.function.Supplier;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.NetworkId;
@@ -9,10 +10,18 @@ import org.signonce.protocol.crypto.SigningKey;
  * The secrets that all gateways of one acquirer share.
  *
  * @param tokenSecret the secret of the acquirer's {@link TokenAuthority}
- * @param reversalKey signs reversals; each merchant registers its public key on the ledger
+ * @param reversalKeySource returns the key that signs reversals and refunds, which a rotation replaces; thread-safe
  */
-public record AcquirerSecrets(byte[] tokenSecret, SigningKey reversalKey) {
+public record AcquirerSecrets(byte[] tokenSecret, Supplier<SigningKey> reversalKeySource) {
     private static final Domain FINGERPRINT_DOMAIN = new Domain("gateway/fingerprint");
+
+    public AcquirerSecrets(byte[] tokenSecret, SigningKey reversalKey) {
+        this(tokenSecret, () -> reversalKey);
+    }
+
+    public SigningKey reversalKey() {
+        return reversalKeySource.get();
+    }
 
     /** Returns a value that only this acquirer's gateways know, and that reveals nothing about the secrets. */
     long deriveFingerprintSeed(NetworkId networkId) {
@@ -22,6 +31,6 @@ public record AcquirerSecrets(byte[] tokenSecret, SigningKey reversalKey) {
     /** Omits the secrets. */
     @Override
     public String toString() {
-        return "AcquirerSecrets[reversalKey=" + reversalKey.getPublicKey() + "]";
+        return "AcquirerSecrets[reversalKey=" + reversalKey().getPublicKey() + "]";
     }
 }

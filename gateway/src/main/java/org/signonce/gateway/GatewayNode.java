@@ -117,7 +117,7 @@ public final class GatewayNode implements Node {
                 environment, networkId, receiver, ledger, certificates, completionOutbox, admission, finality);
         RecentSpends recentSpends = new RecentSpends(environment, membership, secrets.deriveFingerprintSeed(networkId));
         MerchantRegistry merchants = new MerchantRegistry(
-                environment, directory, ledger, secrets.reversalKey().getPublicKey());
+                environment, directory, ledger, () -> secrets.reversalKey().getPublicKey());
         GroupStateSynchronizer groupState =
                 new GroupStateSynchronizer(environment, networkId, membership, receiver.getRegistry(), merchants);
         PaymentService payments = new PaymentService(
@@ -135,7 +135,7 @@ public final class GatewayNode implements Node {
                 environment,
                 networkId,
                 authorizer,
-                secrets.reversalKey(),
+                secrets.reversalKeySource(),
                 ledger,
                 completer,
                 finality,
@@ -146,7 +146,7 @@ public final class GatewayNode implements Node {
                 environment,
                 networkId,
                 authorizer,
-                secrets.reversalKey(),
+                secrets.reversalKeySource(),
                 ledger,
                 reversalService,
                 admission::isCongested);

@@ -41,7 +41,7 @@ class AcceptedRetryTest {
         EXPIRED_LOCK(RefusalCode.LOCK_EXPIRED),
         CONVICTIONS(RefusalCode.INSUFFICIENT_VOTES),
         RAISED_FLOOR(RefusalCode.INSUFFICIENT_VOTES),
-        REPLACED_REVERSAL_KEY(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+        REVOKED_REVERSAL_KEY(RefusalCode.REVERSAL_KEY_UNREGISTERED);
 
         final RefusalCode refusal;
 
@@ -63,10 +63,13 @@ class AcceptedRetryTest {
         assertThat(submitAt(OTHER_GROUP, new Payment(forged, payment.locks())).refusal())
                 .isEqualTo(RefusalCode.INVALID_SIGNATURE);
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
-
-        assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment))
-                        .isReversed())
-                .isTrue();
+        if (cause == Cause.REVOKED_REVERSAL_KEY) {
+            fixture.submitOperation(new Operation.Reverse(payment.spend()), fixture.merchant, Outcome.REFUND_DUE);
+        } else {
+            assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment))
+                            .isReversed())
+                    .isTrue();
+        }
         assertThat(submitAt(OTHER_GROUP, payment).refusal()).isEqualTo(RefusalCode.REVERSED);
     }
 
@@ -163,11 +166,8 @@ class AcceptedRetryTest {
                                 fixture.keys.certify(payer.signConflict(first), 0, 1, 2)));
             }
             case RAISED_FLOOR -> fixture.reconfigureGateways(Map.of("min_quorum_overlap", 3));
-            case REPLACED_REVERSAL_KEY ->
-                fixture.submitOperation(
-                        new Operation.RegisterReversalKey(
-                                fixture.keys.createKey().getPublicKey()),
-                        fixture.merchant);
+            case REVOKED_REVERSAL_KEY ->
+                fixture.submitOperation(new Operation.RevokeReversalKey(), fixture.reversalKey);
         }
         fixture.runBatches(4);
     }

@@ -73,6 +73,7 @@ final class GatewayFixture {
     final GatewayNode[] gateways;
     final Map<Integer, Metrics> metricsByGateway = new HashMap<>();
     final AcquirerSecrets secrets;
+    SigningKey reversalKey;
     final TokenAuthority tokens;
     final SigningKey merchant;
     final GatewayCredential terminal;
@@ -151,7 +152,8 @@ final class GatewayFixture {
         simulation = new Simulation(seed, keys.networkId);
         config = Json.applyOverrides(
                 "test", GatewayConfig.DEFAULTS, Json.getMapper().valueToTree(configOverrides), GatewayConfig.class);
-        secrets = new AcquirerSecrets(TokenAuthority.generateSecret(keys.random), keys.createKey());
+        secrets = new AcquirerSecrets(TokenAuthority.generateSecret(keys.random), () -> reversalKey);
+        reversalKey = keys.createKey();
         tokens = new TokenAuthority(secrets.tokenSecret());
         merchant = keys.createKey();
         terminal = tokens.issueTerminalCredential(merchant.getPublicKey(), 7);
@@ -353,6 +355,16 @@ final class GatewayFixture {
         return guarantors.stream()
                 .mapToInt(guarantor -> guarantor.requestedCount)
                 .sum();
+    }
+
+    SigningKey rotateKey() {
+        SigningKey identityKey = keys.createKey();
+        SigningKey newKey = keys.createKey();
+        submitOperation(
+                new Operation.RegisterAcquirer(identityKey.getPublicKey(), reversalKey.getPublicKey()), keys.issuerKey);
+        submitOperation(
+                new Operation.RotateReversalKey(reversalKey.getPublicKey(), newKey.getPublicKey()), identityKey);
+        return newKey;
     }
 
     void runBatches(int batchCount) {

@@ -19,8 +19,10 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
@@ -109,13 +111,13 @@ class MerchantRegistrationTest {
     }
 
     @Test
-    void gatewayThatIsCutOffFromTheLedgerLearnsOfAReplacedKeyFromItsPeers() {
+    void gatewayThatIsCutOffFromTheLedgerLearnsOfARevocationFromItsPeers() {
         registerKey(acquirerKey);
         fixture.runBatches(2);
         fixture.ledgerMachines.forEach(
                 machine -> fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), machine.getEndpoint()));
 
-        registerKey(fixture.keys.createKey().getPublicKey());
+        fixture.submitOperation(new Operation.RevokeReversalKey(), fixture.reversalKey);
         fixture.runBatches(2);
 
         assertThat(submitAt(0, signPayment()).isAccepted()).isFalse();
@@ -131,15 +133,33 @@ class MerchantRegistrationTest {
                 .isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
     }
 
-    /** Every tap fails, from before the replacement until the gateways refuse, and is reversed long afterwards. */
     @Test
-    void failedTapsCostNothingWhileTheMerchantReplacesItsKey() {
+    void paymentsContinueWhileTheGatewaysReceiveARotatedKey() {
+        registerKey(acquirerKey);
+        fixture.runBatches(2);
+        SigningKey newKey = fixture.rotateKey();
+
+        for (int count = 0; count < 12; count++) {
+            fixture.runBatches(1);
+            Payment tap = signPayment();
+            assertThat(submitAt(count % 3, tap)).isEqualTo(PaymentOutcome.ACCEPTED);
+            if (count == 6) {
+                fixture.reversalKey = newKey;
+            }
+            SettlementOutcome outcome = fixture.reversePayment(count % 3, new ReversalRequest(terminal, tap));
+            assertThat(count < 6 ? outcome.isRetryable() : outcome.isReversed()).isTrue();
+        }
+    }
+
+    /** Every tap fails, from before the revocation until the gateways refuse, and the rotation comes long afterwards. */
+    @Test
+    void failedTapsCostNothingAcrossARevocation() {
         registerKey(acquirerKey);
         fixture.runBatches(2);
         List<Payment> taps = new ArrayList<>();
         for (int count = 0; count < 30; count++) {
             if (count == 3) {
-                registerKey(fixture.keys.createKey().getPublicKey());
+                fixture.submitOperation(new Operation.RevokeReversalKey(), fixture.reversalKey);
             }
             taps.add(signPayment());
             assertThat(submitAt(count % 3, taps.getLast()).isAccepted() || count > 3)
@@ -149,6 +169,13 @@ class MerchantRegistrationTest {
         assertThat(submitAt(0, signPayment()).refusal()).isEqualTo(RefusalCode.REVERSAL_KEY_UNREGISTERED);
         fixture.simulation.runFor(Duration.ofMillis(3 * GatewayFixture.ACCEPT_MARGIN_MILLIS));
 
+        assertThat(fixture.reversePayment(1, new ReversalRequest(terminal, taps.getFirst()))
+                        .isRetryable())
+                .isTrue();
+        fixture.submitOperation(new Operation.Transfer(acquirerKey, 1), merchant, Outcome.INSUFFICIENT_FUNDS);
+        fixture.reversalKey = fixture.rotateKey();
+        fixture.runBatches(2);
+
         taps.forEach(tap -> assertThat(fixture.reversePayment(1, new ReversalRequest(terminal, tap))
                         .isReversed())
                 .isTrue());
@@ -156,6 +183,7 @@ class MerchantRegistrationTest {
 
         assertThat(fixture.getBalance(payer.key)).isEqualTo(taps.size() * PRICE);
         assertThat(fixture.getBalance(merchant)).isZero();
+        assertThat(submitAt(0, signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     private void registerKey(PublicKey key) {

@@ -123,6 +123,7 @@ class AcquirerActivationTest {
             ledger.simulation.runFor(Duration.ofMillis(50));
         }
 
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
         assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(3);
         keysByAccount.forEach((account, key) -> {
             var query = new ReversalKeyQuery(key, null, 8);

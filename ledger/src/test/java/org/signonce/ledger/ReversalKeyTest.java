@@ -115,7 +115,7 @@ class ReversalKeyTest {
                         .map(signer -> ledger.submit(createRotation(oldKey, newKey), signer)
                                 .outcome()))
                 .containsOnly(Outcome.UNAUTHORIZED);
-        assertThat(Stream.of(oldKey, otherKey, identityKey)
+        assertThat(Stream.of(otherKey, identityKey)
                         .map(key -> ledger.submit(createRotation(oldKey, key), identityKey)
                                 .outcome()))
                 .containsOnly(Outcome.ALREADY_REGISTERED);

@@ -9,6 +9,8 @@ import static org.signonce.systemtests.HttpMerchant.issuePaymentId;
 import static org.signonce.systemtests.HttpMerchant.summarizePayment;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.client.Invoice;
 import org.signonce.client.Wallet;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.Certificate;
@@ -193,6 +197,92 @@ class HttpReversalTest {
                 () -> summarizePayment(merchant.get(path)).equals(List.of("refund_due", 300, 300, 0)));
     }
 
+    @Test
+    void failedTapIsReturnedAfterARevocationAndARotation() throws Exception {
+        Wallet wallet = CLUSTER.createFundedWallet(1_000);
+        Path directory = CLUSTER.createDirectory("keys");
+        Path keyFile = CLUSTER.getDeployment()
+                .getOrganization(Deployment.ACQUIRER_ORGANIZATION)
+                .path()
+                .resolve(KeyFiles.SIGNING_KEY);
+        Path stolenKeyFile = Files.copy(keyFile, directory.resolve("stolen.key"));
+        Path merchantKeyFile = directory.resolve("merchant.key");
+        CLUSTER.runCommand("merchant", "create", "--key-file", merchantKeyFile).requireSuccess();
+        assertRefused("not the current reversal key", "merchant", "revoke-reversal-key", "--key-file", merchantKeyFile);
+        assertRefused("holds no reversal key", "acquirer", "rotate-key", "--key-file", merchantKeyFile);
+        assertRefused("must be the identity key", "acquirer", "rotate-key", "--identity-key", stolenKeyFile);
+
+        Payment failedTap = merchant.signPayment(wallet, 700);
+        PaymentId tap = failedTap.spend().paymentId();
+        merchant.acceptPayment(failedTap);
+        long height = CLUSTER.runCommand("merchant", "revoke-reversal-key", "--key-file", keyFile, "-o", "json")
+                .requireSuccess()
+                .parseStdout()
+                .get("height")
+                .asLong();
+        CLUSTER.getLedger().awaitConfirmed(height + 5, TIMEOUT);
+
+        Reply reply = merchant.api.postOnce(
+                0, merchant.credential.toApiKey(), "/v1/reversals", createReversal(failedTap, tap), TIMEOUT);
+        assertThat(reply.parseBody().at("/error/code").asText()).isEqualTo("reversal_key_unregistered");
+        assertThat(reply.parseBody().at("/error/retryable").asBoolean()).isTrue();
+        assertThat(merchant.get("/v1/settlement").get("reserved_balance").asLong())
+                .isEqualTo(700);
+        assertThat(CLUSTER.runCommand("acquirer", "show").requireSuccess().stdout())
+                .contains("(revoked)");
+
+        CLUSTER.runCommand("acquirer", "rotate-key").requireSuccess();
+        waitUntil(
+                "the gateway has the new key",
+                () -> merchant.get("/v1/settlement")
+                        .get("reversal_key_registered")
+                        .asBoolean());
+
+        assertThat(summarizePayment(merchant.reverseTap(failedTap, tap).requireSuccess()))
+                .startsWith("refund_due", 700);
+        waitForBalance(wallet.getPublicKey(), 700);
+        merchant.acceptPayment(merchant.signPayment(wallet, 100));
+        assertRefused("not the current reversal key", "merchant", "revoke-reversal-key", "--key-file", stolenKeyFile);
+    }
+
+    @Test
+    void merchantOpensANewAccountToChangeItsAcquirer() throws Exception {
+        Path directory = CLUSTER.createDirectory("keys");
+        Path keyFile = directory.resolve("reversal.key");
+        Path accountFile = directory.resolve("merchant.key");
+        PublicKey otherKey = KeyFiles.generateSigningKey(keyFile).getPublicKey();
+        assertRefused(
+                "not the current reversal key",
+                "merchant",
+                "create",
+                "--key-file",
+                accountFile,
+                "--reversal-key",
+                otherKey);
+        CLUSTER.runCommand("merchant", "create", "--key-file", accountFile).requireSuccess();
+        CLUSTER.runCommand(
+                        "acquirer",
+                        "create-identity",
+                        "--identity-key",
+                        directory.resolve("identity.key"),
+                        "--key-file",
+                        keyFile)
+                .requireSuccess();
+        CLUSTER.runCommand("acquirer", "register", directory.resolve("acquirer.json"))
+                .requireSuccess();
+
+        assertRefused(
+                "bound to another acquirer",
+                "merchant",
+                "create",
+                "--key-file",
+                accountFile,
+                "--reversal-key",
+                otherKey);
+        CLUSTER.runCommand("merchant", "create", "--key-file", directory.resolve("new.key"), "--reversal-key", otherKey)
+                .requireSuccess();
+    }
+
     /** Runs last, because it convicts operators. */
     @Test
     @Order(Integer.MAX_VALUE)
@@ -261,6 +351,12 @@ class HttpReversalTest {
                         done -> client.getNetwork().call(gateway, method, List.of(request), TIMEOUT, done))
                 .getOrThrow()
                 .getFirst();
+    }
+
+    private static void assertRefused(String expectedMessage, Object... arguments) {
+        CommandResult result = CLUSTER.runCommand(arguments);
+        assertThat(result.exitCode()).isNotZero();
+        assertThat(result.stderr()).contains(expectedMessage);
     }
 
     private static void waitForBalance(PublicKey account, long expected) throws Exception {

@@ -92,6 +92,18 @@ public sealed interface LedgerEntry {
 
     record CommitteeRegistration(int committeeId, List<Bytes32> operators, int threshold) implements LedgerEntry {}
 
+    /** A change of which every partition has a copy. */
+    sealed interface AcquirerChange extends LedgerEntry {}
+
+    record AccountBinding(Bytes32 account, Bytes32 reversalKey, boolean hasRulesVersion3) implements AcquirerChange {}
+
+    record KeyRevocation(Bytes32 reversalKey, boolean hasRulesVersion3) implements AcquirerChange {}
+
+    record AcquirerRegistration(Bytes32 identityKey, Bytes32 reversalKey) implements AcquirerChange {}
+
+    record KeyRotation(Bytes32 signer, Bytes32 currentKey, Bytes32 newKey, long extensionEndHeight)
+            implements AcquirerChange {}
+
     /** A registration or a notice that no check depends on. */
     record Ignored() implements LedgerEntry {}
 
@@ -129,7 +141,7 @@ public sealed interface LedgerEntry {
                         tag == 36 || in.get() == 1);
             case 37 -> new ClaimCancellation(Bytes32.readHash(in));
             case 38 -> readConviction(in, hasher);
-            case 39 -> readRegistration(in);
+            case 39, 49 -> readRegistration(in, /* hasRulesVersion3= */ tag == 49);
             case 40 -> new ReservedCredit(Bytes32.readKey(in), readAmount(in), Wire.readVarint(in));
             case 41 -> new BondCredit(Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
             case 42 ->
@@ -140,6 +152,7 @@ public sealed interface LedgerEntry {
                         readAmount(in),
                         Wire.readVarint(in));
             case 44 -> new ClaimPromotion(Bytes32.readHash(in));
+
             case 45, 46, 48 -> new Ignored();
             case 47 -> new Policy(Wire.readIntVarint(in), readAmount(in));
             default -> throw new IllegalArgumentException("unknown ledger entry tag " + tag);
@@ -155,13 +168,16 @@ public sealed interface LedgerEntry {
         return new Conviction(SpendFields.read(in, hasher), SpendFields.read(in, hasher));
     }
 
-    private static LedgerEntry readRegistration(ByteBuffer in) {
-        Bytes32.readKey(in); // The signer.
-        int registerCommitteeTag = 11;
-        if (in.get() != registerCommitteeTag) {
-            return new Ignored();
-        }
-        return new CommitteeRegistration(Wire.readIntVarint(in), readKeys(in), Wire.readIntVarint(in));
+    private static LedgerEntry readRegistration(ByteBuffer in, boolean hasRulesVersion3) {
+        Bytes32 signer = Bytes32.readKey(in);
+        return switch (in.get()) {
+            case 9 -> new AccountBinding(signer, Bytes32.readKey(in), hasRulesVersion3);
+            case 11 -> new CommitteeRegistration(Wire.readIntVarint(in), readKeys(in), Wire.readIntVarint(in));
+            case 15 -> new KeyRevocation(signer, hasRulesVersion3);
+            case 16 -> new AcquirerRegistration(Bytes32.readKey(in), Bytes32.readKey(in));
+            case 17 -> new KeyRotation(signer, Bytes32.readKey(in), Bytes32.readKey(in), Wire.readVarint(in));
+            default -> new Ignored();
+        };
     }
 
     private static List<Bytes32> readKeys(ByteBuffer in) {

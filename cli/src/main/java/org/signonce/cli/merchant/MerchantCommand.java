@@ -81,7 +81,7 @@ public final class MerchantCommand {
     @Command(
             name = "create",
             description =
-                    "Let the acquirer reverse payments to a merchant, which every merchant needs. Waits for one batch.")
+                    "Bind a merchant's account to its acquirer, which can then reverse failed taps. It cannot be undone.")
     void createMerchant(
             @Mixin NetworkOptions network,
             @Option(
@@ -101,6 +101,9 @@ public final class MerchantCommand {
         PublicKey reversalKey = reversalKeyHex != null
                 ? PublicKey.fromHex(reversalKeyHex)
                 : network.loadLocalCluster("--reversal-key").readReversalKey().getPublicKey();
+        if (reversalKeyHex != null) {
+            requireReversalKey(network, reversalKey);
+        }
         PublicKey merchant = MerchantRegistration.register(network.readNetwork(), keyFile, reversalKey);
         output.printResult(Map.of("merchant", merchant), merchant.toString());
     }
@@ -197,6 +200,13 @@ public final class MerchantCommand {
                                     view.reservedBalance(),
                                     view.refundDebt(),
                                     view.claims().outstandingAmount()));
+        }
+    }
+
+    /** A binding is permanent, so a mistyped key would make the account useless. */
+    private static void requireReversalKey(NetworkOptions network, PublicKey key) throws IOException {
+        try (Ledger ledger = Ledger.connect(network.readNetwork())) {
+            MerchantRegistration.requireCurrentKey(ledger, key);
         }
     }
 

@@ -1,12 +1,14 @@
 package org.signonce.cli.merchant;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -22,18 +24,39 @@ public final class MerchantRegistration {
 
     private MerchantRegistration() {}
 
+    static void requireCurrentKey(Ledger ledger, PublicKey key) {
+        if (ledger.findAcquirer(key)
+                .filter(acquirer -> acquirer.reversalKey().equals(key))
+                .isEmpty()) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "unknown_reversal_key",
+                    "%s is not the current reversal key of any acquirer".formatted(key));
+        }
+    }
+
     /**
      * Generates {@code keyFile} if it is missing, and returns the merchant's public key once gateways can see the registration.
      * That is at once, unless the ledger has rules version 1 or restarts: then it takes until the end of the batch.
      */
     public static PublicKey register(NetworkDirectory network, Path keyFile, PublicKey reversalKey) {
-        SigningKey key =
-                Files.exists(keyFile) ? KeyFiles.readSigningKey(keyFile) : KeyFiles.generateSigningKey(keyFile);
+        SigningKey key = KeyFiles.readOrGenerateSigningKey(keyFile);
         PublicKey merchant = key.getPublicKey();
         Duration timeout = TIMEOUT_MARGIN.plusMillis(2 * network.parameters().batchIntervalMillis());
         long startNanos = System.nanoTime();
         try (Ledger ledger = Ledger.connect(network)) {
-            ledger.apply(new Operation.RegisterReversalKey(reversalKey), key);
+            Outcome outcome = ledger.submit(ledger.sign(new Operation.RegisterReversalKey(reversalKey), key))
+                    .outcome();
+            if (outcome.isRefusal()) {
+                throw new CommandException(
+                        ExitCode.REFUSED,
+                        outcome.getExternalName(),
+                        outcome == Outcome.ALREADY_REGISTERED
+                                ? "account %s is bound to another acquirer for ever; use a new --key-file"
+                                        .formatted(merchant)
+                                : "reversal key %s is revoked; ask the acquirer for its current key"
+                                        .formatted(reversalKey));
+            }
             while (!reversalKey.equals(ledger.getAccount(merchant).reversalKey())) {
                 if (System.nanoTime() - startNanos > timeout.toNanos()) {
                     throw new CallFailedException(

@@ -18,8 +18,7 @@ import picocli.CommandLine.Option;
 /** {@code signonce merchant revoke-reversal-key}. */
 @Command(
         name = "revoke-reversal-key",
-        description =
-                "Permanently revoke a stolen reversal key, as the acquirer. Gateways that hold it stop accepting.")
+        description = "Revoke a stolen reversal key, as the acquirer. Payments stop until 'acquirer rotate-key'.")
 final class RevokeReversalKeyCommand implements Callable<Integer> {
     private record Revocation(PublicKey reversalKey, long height) {}
 
@@ -37,10 +36,12 @@ final class RevokeReversalKeyCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         SigningKey key = KeyFiles.readSigningKey(keyFile);
         try (Ledger ledger = Ledger.connect(network.readNetwork())) {
+            MerchantRegistration.requireCurrentKey(ledger, key.getPublicKey());
             long height = ledger.apply(new Operation.RevokeReversalKey(), key).height();
             output.printResult(
                     new Revocation(key.getPublicKey(), height),
-                    "Reversal key %s is revoked at the end of batch %d.".formatted(key.getPublicKey(), height));
+                    "Reversal key %s is revoked at the end of batch %d. Run 'signonce acquirer rotate-key' next."
+                            .formatted(key.getPublicKey(), height));
         }
         return ExitCode.OK;
     }

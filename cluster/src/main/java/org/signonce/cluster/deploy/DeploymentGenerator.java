@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
@@ -20,8 +21,10 @@ import org.signonce.cluster.Topology;
 import org.signonce.cluster.node.NodeContext;
 import org.signonce.cluster.node.NodeInitializer;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.directory.NetworkDirectory.GatewayGroup;
@@ -112,13 +115,24 @@ public final class DeploymentGenerator {
         Map<String, Object> controller = new LinkedHashMap<>(topology.controller());
         controller.put("replication_factor", topology.replicationFactor());
         var options = new OrganizationDirectory.NodeOptions(
-                exposesMetrics,
-                topology.shardsPerCommittee(),
-                topology.settings().getOrDefault(node.role(), Map.of()),
-                controller);
+                exposesMetrics, topology.shardsPerCommittee(), createSettings(node.role()), controller);
         deployment
                 .getOrganization(node.organization())
                 .writeNodeDirectory(deployment.getNodeDirectory(node), node, deployment.getNetworkFile(), options);
+    }
+
+    private Map<String, Object> createSettings(Role role) {
+        Map<String, Object> settings = new LinkedHashMap<>(topology.settings().getOrDefault(role, Map.of()));
+        if (role == Role.LEDGER) {
+            OrganizationDirectory acquirer = deployment.getOrganization(Deployment.ACQUIRER_ORGANIZATION);
+            SigningKey identityKey = KeyFiles.readSigningKey(acquirer.path().resolve(KeyFiles.IDENTITY_KEY));
+            settings.putIfAbsent(
+                    "genesis_acquirers",
+                    List.of(new Operation.RegisterAcquirer(
+                            identityKey.getPublicKey(),
+                            acquirer.readSigningKey().getPublicKey())));
+        }
+        return settings;
     }
 
     private NetworkDirectory createNetworkDirectory(List<NodeSpec> firstNodes) {

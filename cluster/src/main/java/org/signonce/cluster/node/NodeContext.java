@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.signonce.cluster.FileReloader;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.NodeConfig;
 import org.signonce.cluster.Role;
@@ -129,7 +131,9 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
     private Node createGateway(ProductionEnvironment production, Environment environment) {
         Path secretFile =
                 configFile.resolveSibling(NodeConfig.requireKey("token_secret_file", config.tokenSecretFile()));
-        var secrets = new AcquirerSecrets(KeyFiles.readSecret(secretFile), readSigningKey());
+        var reversalKey = new AtomicReference<>(readSigningKey());
+        FileReloader.watchFile(production, this::readSigningKey, reversalKey::set);
+        var secrets = new AcquirerSecrets(KeyFiles.readSecret(secretFile), reversalKey::get);
         GatewayConfig settings = readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
         var gateway = new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
         new TokenFiles(secretFile).watchRevocations(production, gateway.getTokenAuthority());

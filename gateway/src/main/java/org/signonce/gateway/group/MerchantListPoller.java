@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
@@ -15,7 +16,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 
-/** Follows the ledger's list of the accounts that have registered one reversal key. */
+/** Follows the ledger's list of the accounts that are bound to one acquirer. */
 final class MerchantListPoller {
     private static final long MIN_POLL_INTERVAL_MILLIS = 250;
     private static final long MAX_POLL_INTERVAL_MILLIS = 2_000;
@@ -23,7 +24,7 @@ final class MerchantListPoller {
 
     private final Environment environment;
     private final LedgerClient ledger;
-    private final PublicKey reversalKey;
+    private final Supplier<PublicKey> reversalKey;
     private final int maxAccountCount;
     private final int partitionCount;
     private final Duration pollInterval;
@@ -44,7 +45,7 @@ final class MerchantListPoller {
             Environment environment,
             NetworkDirectory directory,
             LedgerClient ledger,
-            PublicKey reversalKey,
+            Supplier<PublicKey> reversalKey,
             int maxAccountCount,
             Listener listener) {
         this.environment = environment;
@@ -56,6 +57,10 @@ final class MerchantListPoller {
                 directory.parameters().batchIntervalMillis() / 4, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS));
         this.listener = listener;
         this.partition = environment.getRandom().nextInt(partitionCount);
+    }
+
+    boolean isListed(PublicKey account) {
+        return accounts.contains(account);
     }
 
     void startPolling() {
@@ -95,20 +100,21 @@ final class MerchantListPoller {
 
     /**
      * Returns the least time between two passes over {@code accountCount} accounts. Anyone can register the reversal key
-     * for accounts of their own and change them, so such passes must stay a small share of the event loop's time.
+     * for accounts of their own, so such passes must stay a small share of the event loop's time.
      */
     static Duration getPacingDelay(int accountCount) {
         return Duration.ofMillis(accountCount / ACCOUNTS_PER_MILLISECOND);
     }
 
     private void requestPage(@Nullable PublicKey previousAccount, int limit, Consumer<ReversalKeyPage> onPage) {
-        ledger.getReversalKeyAccounts(partition, new ReversalKeyQuery(reversalKey, previousAccount, limit), result -> {
-            if (result instanceof CallResult.Success<ReversalKeyPage>(ReversalKeyPage page)) {
-                onPage.accept(page);
-            } else {
-                partition = (partition + 1) % partitionCount;
-                environment.schedule(pollInterval, this::startPolling);
-            }
-        });
+        ledger.getReversalKeyAccounts(
+                partition, new ReversalKeyQuery(reversalKey.get(), previousAccount, limit), result -> {
+                    if (result instanceof CallResult.Success<ReversalKeyPage>(ReversalKeyPage page)) {
+                        onPage.accept(page);
+                    } else {
+                        partition = (partition + 1) % partitionCount;
+                        environment.schedule(pollInterval, this::startPolling);
+                    }
+                });
     }
 }

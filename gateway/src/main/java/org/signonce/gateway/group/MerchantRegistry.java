@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.group.GroupState.MerchantRecord;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -21,7 +22,7 @@ import org.signonce.runtime.rpc.CallResult;
  * because it could not reverse a failed tap of any other. It learns them from the ledger's list and from its peers, so the
  * ledger is on the payment path only for a merchant that is not known to be registered. See journal/group-state.md.
  *
- * <p>A replaced key can still reverse for two accept margins, which covers the time until the replacement is known here.
+ * <p>Outdated knowledge is safe: an account never changes its acquirer, and a revocation only delays reversals.
  */
 public final class MerchantRegistry {
     /** The ledger's list may be truncated, so each active merchant is also looked up this often. */
@@ -35,7 +36,7 @@ public final class MerchantRegistry {
 
     private final Environment environment;
     private final LedgerClient ledger;
-    private final PublicKey reversalKey;
+    private final Supplier<PublicKey> reversalKey;
     private final MerchantListPoller listPoller;
     private final Map<PublicKey, Merchant> merchantsByKey = new LinkedHashMap<>();
     private final ArrayDeque<Merchant> unsentLookups = new ArrayDeque<>();
@@ -80,7 +81,7 @@ public final class MerchantRegistry {
 
     /** {@code ledger} must make one attempt per call. */
     public MerchantRegistry(
-            Environment environment, NetworkDirectory directory, LedgerClient ledger, PublicKey reversalKey) {
+            Environment environment, NetworkDirectory directory, LedgerClient ledger, Supplier<PublicKey> reversalKey) {
         this.environment = environment;
         this.ledger = ledger;
         this.reversalKey = reversalKey;
@@ -206,7 +207,10 @@ public final class MerchantRegistry {
         long delayMillis = RETRY_MILLIS;
         if (result instanceof CallResult.Success<AccountStatus>(AccountStatus account)) {
             merchant.hasLedgerAnswered = true;
-            if (reversalKey.equals(account.reversalKey()) != merchant.isRegistered()) {
+            PublicKey key = account.reversalKey();
+            // After a rotation, the account shows the new key before this gateway has it.
+            boolean isRegistered = key != null && (key.equals(reversalKey.get()) || listPoller.isListed(merchant.key));
+            if (isRegistered != merchant.isRegistered()) {
                 raiseChangeCount(merchant, merchant.changeCount + 1);
             }
             delayMillis = environment.getRandom().nextLong(REFRESH_MILLIS / 2, REFRESH_MILLIS);

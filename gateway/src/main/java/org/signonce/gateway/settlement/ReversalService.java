@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public final class ReversalService {
     private final Environment environment;
     private final NetworkId networkId;
     private final Authorizer authorizer;
-    private final SigningKey reversalKey;
+    private final Supplier<SigningKey> reversalKey;
     private final LedgerClient ledger;
     private final SpendCompleter completer;
     private final FinalityTracker finality;
@@ -59,7 +60,7 @@ public final class ReversalService {
             Environment environment,
             NetworkId networkId,
             Authorizer authorizer,
-            SigningKey reversalKey,
+            Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
             SpendCompleter completer,
             FinalityTracker finality,
@@ -202,7 +203,7 @@ public final class ReversalService {
 
     private SignedOperation signReversal(ReversalRequest request) {
         return SignedOperation.sign(
-                networkId, new Operation.Reverse(request.signedSpend().spend()), 0, reversalKey);
+                networkId, new Operation.Reverse(request.signedSpend().spend()), 0, reversalKey.get());
     }
 
     private void handleDecisions(

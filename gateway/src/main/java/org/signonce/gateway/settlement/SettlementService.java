@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
@@ -36,7 +37,7 @@ public final class SettlementService {
     private final Environment environment;
     private final NetworkId networkId;
     private final Authorizer authorizer;
-    private final SigningKey reversalKey;
+    private final Supplier<SigningKey> reversalKey;
     private final LedgerClient ledger;
     private final ReversalService reversals;
     private final RequestLimiter<PublicKey> orderLimiter;
@@ -47,7 +48,7 @@ public final class SettlementService {
             Environment environment,
             NetworkId networkId,
             Authorizer authorizer,
-            SigningKey reversalKey,
+            Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
             ReversalService reversals,
             BooleanSupplier isCongested) {
@@ -89,7 +90,7 @@ public final class SettlementService {
 
     /** Returns whether this gateway can reverse and refund the payments to {@code account}. */
     public boolean isReversalKeyRegistered(AccountStatus account) {
-        return reversalKey.getPublicKey().equals(account.reversalKey());
+        return reversalKey.get().getPublicKey().equals(account.reversalKey());
     }
 
     private void submitReversals(List<NamedReversal> requests, Consumer<List<SettlementOutcome>> callback) {
@@ -116,7 +117,10 @@ public final class SettlementService {
 
     private SignedOperation signRefund(RefundRequest request) {
         return SignedOperation.sign(
-                networkId, new Operation.Refund(request.spend(), request.amount()), request.refundId(), reversalKey);
+                networkId,
+                new Operation.Refund(request.spend(), request.amount()),
+                request.refundId(),
+                reversalKey.get());
     }
 
     /** Adds what is paid back and what is owed to each of {@code outcomes} that orders a repayment. */

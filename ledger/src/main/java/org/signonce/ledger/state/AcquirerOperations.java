@@ -62,6 +62,9 @@ final class AcquirerOperations {
         if (!acquirer.getCurrentKey().equals(rotation.currentKey()) || acquirers.isRevoked(newKey)) {
             return Outcome.INVALID_TERMS;
         }
+        if (newKey.equals(rotation.currentKey())) {
+            return Outcome.APPLIED;
+        }
         if (acquirers.findStatus(newKey) != null) {
             return Outcome.ALREADY_REGISTERED;
         }

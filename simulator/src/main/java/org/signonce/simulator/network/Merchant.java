@@ -19,7 +19,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
-/** A merchant that refunds, moves its balance to a second account, and replaces its reversal key. */
+/** A merchant that refunds, moves its balance to a second account, and tries to leave its acquirer. */
 final class Merchant {
     private static final Duration REFUND_TIMEOUT = Duration.ofSeconds(3);
 
@@ -103,10 +103,13 @@ final class Merchant {
                         withdraw(account.status().balance(), () -> withdraw(account.getAvailableAmount(), () -> {})));
     }
 
-    /** Takes the authority to reverse from the acquirer, or gives it back. */
-    void registerReversalKey(PublicKey reversalKey) {
-        testbed.counters.increment("reversal_key_changes");
-        submitOperation(new Operation.RegisterReversalKey(reversalKey), _ -> {});
+    void tryChangeAcquirer() {
+        submitOperation(new Operation.RegisterReversalKey(savingsKey.getPublicKey()), decision -> {
+            testbed.counters.increment("acquirer_change", decision.outcome());
+            testbed.require(
+                    decision.outcome().isRefusal(),
+                    () -> Rule.ONE_ACQUIRER.describeViolation("account %s has a second acquirer", getAccount()));
+        });
     }
 
     private void withdraw(long amount, Runnable onRefused) {

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.protocol.crypto.SigningKey;
 
 /**
  * One run of a whole network: wallets, terminals, gateways, guarantors, ledger and watchtowers, with a cheating owner,
@@ -36,6 +35,7 @@ public final class NetworkSimulation {
     private final List<Shopper> shoppers;
     private final CheaterWallet cheaterWallet;
     private final Cheater cheater;
+    private final AcquirerAdmin acquirer;
     private final Audit audit;
 
     private NetworkSimulation(Testbed testbed) {
@@ -60,6 +60,7 @@ public final class NetworkSimulation {
         cheaterWallet = new CheaterWallet(testbed);
         cheater = new Cheater(
                 testbed, cheaterWallet, List.of(checkouts.getFirst(), checkouts.getLast(), directTerminals.getFirst()));
+        acquirer = new AcquirerAdmin(testbed);
         audit = new Audit(testbed, blockingLedger, votes, receipts);
     }
 
@@ -96,6 +97,7 @@ public final class NetworkSimulation {
         checkRecovery();
         respendSettledCoins();
         checkReserves();
+        checkRevocation();
         if (acceptances.hasStoredConviction()) {
             new RestartCheck(testbed, cheaterWallet, directTerminals.getFirst()).offerPaymentsToRestartedGateway();
             awaitIdleTerminals();
@@ -109,6 +111,7 @@ public final class NetworkSimulation {
     }
 
     private void fundAccounts() {
+        blockingLedger.submitOperation(acquirer.createRegistration(), testbed.issuerKey);
         for (Merchant merchant : merchants) {
             blockingLedger.submitOperation(new Operation.RegisterReversalKey(getReversalKey()), merchant.key);
         }
@@ -149,16 +152,9 @@ public final class NetworkSimulation {
         testbed.repeatDuringTraffic(3_000, () -> testbed.drawElement(shoppers).sendTo(testbed.drawElement(shoppers)));
         testbed.repeatDuringTraffic(1_500, () -> testbed.drawElement(merchants).refundRandomSale());
         testbed.repeatDuringTraffic(1_000, () -> testbed.drawElement(merchants).withdrawBalance());
-        if (testbed.random.nextBoolean()) {
-            testbed.repeatDuringTraffic(
-                    10_000,
-                    () -> merchants
-                            .getLast()
-                            .registerReversalKey(
-                                    testbed.random.nextInt(3) == 0
-                                            ? getReversalKey()
-                                            : SigningKey.generate(testbed.random)
-                                                    .getPublicKey()));
+        testbed.repeatDuringTraffic(10_000, () -> testbed.drawElement(merchants).tryChangeAcquirer());
+        if (!testbed.scenario.faults().isEmpty() && testbed.random.nextBoolean()) {
+            testbed.repeatDuringTraffic(10_000, acquirer::replaceKey);
         }
         testbed.simulation.runFor(Duration.ofMillis(NetworkScenario.TRAFFIC_MILLIS));
         testbed.simulation.runUntil(() -> !testbed.faultHistory.hasActiveFault(), Audit.SETTLEMENT_TIMEOUT);
@@ -190,9 +186,7 @@ public final class NetworkSimulation {
             checks.getFirst().refundInsideWindow(sellUntilAccepted());
         }
         DirectTerminal terminal = directTerminals.getFirst();
-        Payment payment = cheaterWallet.signPayment(
-                List.of(cheaterWallet.allocateCoins(cheaterWallet.getLastingLock(), 1)), terminal.createInvoice(1));
-        terminal.submitPayment(testbed.listGateways().getFirst(), payment, _ -> {});
+        Payment payment = submitSmallPayment(terminal);
         checks.getFirst().refundAfterWindow();
         terminal.reversePayment(payment, _ -> {});
         awaitIdleTerminals();
@@ -200,6 +194,27 @@ public final class NetworkSimulation {
         blockingLedger.awaitBatches(2);
         checks.forEach(ReserveCheck::checkAccount);
         checks.forEach(ReserveCheck::returnWithdrawals);
+    }
+
+    /** A tap fails, its reversal meets a revoked key, and the merchant withdraws before the rotation. */
+    private void checkRevocation() {
+        DirectTerminal terminal = directTerminals.getLast();
+        Payment payment = submitSmallPayment(terminal);
+        var check = new ReserveCheck(testbed, blockingLedger, merchants.getLast());
+        check.withdrawAfterRevocation(acquirer, payment.spend());
+        terminal.reversePayment(payment, _ -> {});
+        testbed.simulation.awaitCompletion(acquirer::rotateKey);
+        awaitIdleTerminals();
+        returns.awaitDeadlines();
+        blockingLedger.awaitBatches(2);
+        check.returnWithdrawals();
+    }
+
+    private Payment submitSmallPayment(DirectTerminal terminal) {
+        Payment payment = cheaterWallet.signPayment(
+                List.of(cheaterWallet.allocateCoins(cheaterWallet.getLastingLock(), 1)), terminal.createInvoice(1));
+        terminal.submitPayment(testbed.listGateways().getFirst(), payment, _ -> {});
+        return payment;
     }
 
     private Sale sellUntilAccepted() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
@@ -32,6 +33,26 @@ record ReserveCheck(Testbed testbed, BlockingLedger ledger, Merchant merchant) {
                 .filter(sale -> sale.requestedRefund == 0)
                 .findFirst()
                 .ifPresent(this::refundSale);
+    }
+
+    /**
+     * Revokes the reversal key while {@code spend} is inside its window, and withdraws all that is available once the window
+     * has passed.
+     */
+    void withdrawAfterRevocation(AcquirerAdmin acquirer, Spend spend) {
+        testbed.simulation.awaitCompletion(acquirer::revokeKey);
+        long revocationHeight = ledger.getOpenHeight() + 1;
+        ledger.awaitBatches(getWindowBatchCount() + 2);
+        withdrawBalance();
+        SpendDetails details = ledger.getSpendDetails(List.of(spend)).getFirst();
+        if (details.getPaidAmount() > 0 && !isAfterWindow(details, revocationHeight)) {
+            testbed.counters.increment("extended_reserves");
+            ledger.awaitBatches(1);
+            testbed.require(
+                    ledger.getAccountDetails(merchant.getAccount()).reservedAmount() >= details.getPaidAmount(),
+                    () -> Rule.EXTENDED_RESERVE.describeViolation(
+                            "spend %s left its reserve before the rotation", spend.id()));
+        }
     }
 
     /** Checks the merchant's withdrawals and debts. Its last refund or reversal must be at least two batches old. */

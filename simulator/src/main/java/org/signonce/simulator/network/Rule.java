@@ -12,6 +12,10 @@ enum Rule {
     RESERVE,
     /** A refund, and a reversal inside the window, never become a debt. */
     FUNDED_REFUND,
+    /** An account keeps its acquirer for ever. */
+    ONE_ACQUIRER,
+    /** No reserve expires from the revocation of a reversal key until one window after its rotation. */
+    EXTENDED_RESERVE,
     /** A reversal cancels only the tap that it names. */
     NAMED_REVERSAL,
     /** Below 2k - n colluders, no gateway accepts a payment after the final answer to its reversal. */

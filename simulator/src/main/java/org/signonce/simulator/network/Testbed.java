@@ -46,6 +46,9 @@ public final class Testbed {
     public final Counters counters = new Counters();
     final FaultHistory faultHistory;
 
+    /** The key that the gateways hold. */
+    public SigningKey reversalKey;
+
     /** Wraps the environment of each process on a {@link Host}, so that a test can inject a defect. */
     BiFunction<Endpoint, Environment, Environment> environmentDecorator = (_, environment) -> environment;
 
@@ -60,7 +63,9 @@ public final class Testbed {
         operatorKeys = Stream.generate(() -> SigningKey.generate(random))
                 .limit(scenario.operators().getCount())
                 .toList();
-        acquirerSecrets = new AcquirerSecrets(TokenAuthority.generateSecret(random), SigningKey.generate(random));
+        byte[] tokenSecret = TokenAuthority.generateSecret(random);
+        reversalKey = SigningKey.generate(random);
+        acquirerSecrets = new AcquirerSecrets(tokenSecret, () -> reversalKey);
         directory = createDirectory();
     }
 

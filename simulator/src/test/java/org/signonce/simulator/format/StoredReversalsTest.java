@@ -19,6 +19,8 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
 import org.signonce.simulator.network.BlockingLedger;
@@ -33,6 +35,7 @@ class StoredReversalsTest {
     private static final Duration SETTLEMENT_DELAY = Duration.ofSeconds(3);
     private static final SigningKey REVOKED_KEY = SigningKey.generate(new SplittableRandom(4));
     private static final SigningKey NEWEST_KEY = SigningKey.generate(new SplittableRandom(5));
+    private static final SigningKey IDENTITY_KEY = SigningKey.generate(new SplittableRandom(6));
 
     /**
      * What the writer of an archive knew.
@@ -69,10 +72,12 @@ class StoredReversalsTest {
         network.servers.start();
         network.openClients();
         var ledger = new BlockingLedger(network.testbed);
-        ledger.submitOperation(new Operation.RegisterReversalKey(REVOKED_KEY.getPublicKey()), network.merchantKey);
-        network.simulation.runFor(SETTLEMENT_DELAY);
+        PublicKey gatewayKey = network.testbed.reversalKey.getPublicKey();
+        ledger.submitOperation(
+                new Operation.RegisterAcquirer(IDENTITY_KEY.getPublicKey(), REVOKED_KEY.getPublicKey()),
+                network.testbed.issuerKey);
+        ledger.submitOperation(new Operation.RotateReversalKey(REVOKED_KEY.getPublicKey(), gatewayKey), IDENTITY_KEY);
         network.registerMerchantAndFundWallet(ledger, LOCK_AMOUNT);
-        ledger.submitOperation(new Operation.RevokeReversalKey(), REVOKED_KEY);
 
         Payment kept = network.sell(KEPT_PRICE).payment();
         List<Payment> marked = List.of(network.sell(1).payment(), network.signPayment(2));
@@ -89,7 +94,7 @@ class StoredReversalsTest {
         network.stopOrganization("acquirer");
         Payment unsent = network.sell(8).payment();
         assertThat(network.terminal.getPendingReversalCount()).isEqualTo(1);
-        ledger.submitOperation(new Operation.RegisterReversalKey(NEWEST_KEY.getPublicKey()), network.merchantKey);
+        ledger.submitOperation(new Operation.RotateReversalKey(gatewayKey, NEWEST_KEY.getPublicKey()), IDENTITY_KEY);
         network.simulation.runFor(SETTLEMENT_DELAY);
 
         network.save(directory);
@@ -130,7 +135,10 @@ class StoredReversalsTest {
         reversed.add(network.parsePayment(facts.incompletePayment()));
         checkBalances(network, ledger, reversed);
 
-        // The gateways sign this reversal with the key that the merchant has replaced.
+        assertThat(ledger.tryOperation(reversalOfKeptPayment, network.testbed.reversalKey)
+                        .outcome())
+                .isEqualTo(Outcome.UNAUTHORIZED);
+        network.testbed.reversalKey = NEWEST_KEY;
         network.openClients();
         reversed.add(network.parsePayment(facts.unsentPayment()));
         checkBalances(network, ledger, reversed);

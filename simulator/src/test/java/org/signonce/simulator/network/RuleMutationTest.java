@@ -73,6 +73,11 @@ class RuleMutationTest {
             case SETTLED_COINS -> new Mutant(EQUIVOCATING, RuleMutationTest::dropSpendFeed);
             case RESERVE -> new Mutant(HONEST, RuleMutationTest::approveUncoveredTransfers);
             case FUNDED_REFUND -> new Mutant(HONEST, RuleMutationTest::acknowledgeUncoveredRefunds);
+            case ONE_ACQUIRER -> new Mutant(HONEST, RuleMutationTest::approveSecondAcquirer);
+            case EXTENDED_RESERVE ->
+                new Mutant(
+                        HONEST,
+                        testbed -> approveWithoutEffect(testbed, Operation.RevokeReversalKey.class::isInstance));
             case NAMED_REVERSAL -> new Mutant(HONEST, RuleMutationTest::ignoreNamedTap);
             case FINAL_REVERSAL -> new Mutant(HONEST, RuleMutationTest::voteWithoutMarking);
             case PARTIAL_PAYMENT -> new Mutant(EQUIVOCATING, testbed -> withholdLockPayments(testbed, Outcome.CLAIMED));
@@ -123,6 +128,13 @@ class RuleMutationTest {
 
     private static void approveUncoveredTransfers(Testbed testbed) {
         approveWithoutEffect(testbed, Operation.Transfer.class::isInstance);
+    }
+
+    private static void approveSecondAcquirer(Testbed testbed) {
+        approveWithoutEffect(
+                testbed,
+                operation -> operation instanceof Operation.RegisterReversalKey(var key)
+                        && !key.equals(testbed.reversalKey.getPublicKey()));
     }
 
     private static void dropSpendFeed(Testbed testbed) {

@@ -267,7 +267,7 @@ public sealed interface Operation extends Encodable {
 
     /**
      * Revokes {@code currentKey}, and gives its authority over all merchants and past payments to {@code newKey} from the
-     * next batch on. The acquirer's identity key signs.
+     * next batch on. The acquirer's identity key signs. With equal keys it changes nothing.
      */
     record RotateReversalKey(PublicKey currentKey, PublicKey newKey) implements Operation {
         private static final int TAG = 17;
