@@ -11,6 +11,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.group.EarlyReversals;
 import org.signonce.gateway.group.GroupMembership;
 import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
@@ -54,6 +55,7 @@ public final class GatewayNode implements Node {
 
     private record Components(
             Receiver receiver,
+            EarlyReversals earlyReversals,
             MerchantRegistry merchants,
             GroupStateSynchronizer groupState,
             AdmissionControl admission,
@@ -120,6 +122,7 @@ public final class GatewayNode implements Node {
                 environment, directory, ledger, () -> secrets.reversalKey().getPublicKey());
         GroupStateSynchronizer groupState =
                 new GroupStateSynchronizer(environment, networkId, membership, receiver.getRegistry(), merchants);
+        EarlyReversals earlyReversals = new EarlyReversals(environment, ledger);
         PaymentService payments = new PaymentService(
                 environment,
                 config,
@@ -128,6 +131,7 @@ public final class GatewayNode implements Node {
                 receiver,
                 certificates,
                 recentSpends,
+                earlyReversals,
                 merchants,
                 groupState,
                 new RetryResolver(environment, ledger, recentSpends, certificates::getBacklogAgeMillis));
@@ -152,6 +156,7 @@ public final class GatewayNode implements Node {
                 admission::isCongested);
         components = new Components(
                 receiver,
+                earlyReversals,
                 merchants,
                 groupState,
                 admission,
@@ -165,6 +170,7 @@ public final class GatewayNode implements Node {
         groupState.start();
         recentSpends.start();
         merchants.start();
+        earlyReversals.start(networkId, peers);
         certificateOutbox.start(
                 new CertificateSubmitter(environment, directory, ledger, certificateOutbox, recentSpends));
         completionOutbox.start(completer);
@@ -211,6 +217,9 @@ public final class GatewayNode implements Node {
         }
         if (!components.groupState.isSynchronized()) {
             return "waiting for the convictions that the group has stored: start the other gateways or the ledger";
+        }
+        if (!components.earlyReversals.isLoaded()) {
+            return "waiting for the reversals that guarantors have not marked: start or upgrade the ledger";
         }
         if (!components.payments.isAdmitting() || !components.completionOutbox.isWritable()) {
             return "the gateway is stopping, reaches no peer, or has a full outbox";

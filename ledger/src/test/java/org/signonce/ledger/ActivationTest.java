@@ -9,6 +9,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -27,13 +28,16 @@ import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.EarlyReversalPage;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -133,6 +137,24 @@ class ActivationTest {
         new ExportAudit(ledger).auditSpendDetails();
     }
 
+    @Test
+    void reversalsBeforeTheNewestRulesAreListedInPages() throws IOException {
+        loadDisks(1, true);
+        ledger.releasedMachines.add(ledger.getPrimary(ledger.getPartition(lock) == 1 ? 2 : 1));
+        ledger.restartAll();
+        List<Hash> expectedIds = new ArrayList<>(List.of(reversed.id()));
+        for (int offset = 1000; offset < 1600; offset++) {
+            expectedIds.add(voidSpend(offset));
+        }
+        assertThat(listEarlyReversals()).isEqualTo(expectedIds);
+
+        ledger.releasedMachines.clear();
+        ledger.restartAll();
+        awaitNewestRules();
+        voidSpend(1600);
+        assertThat(listEarlyReversals()).isEqualTo(expectedIds);
+    }
+
     /** A primary that returns to the first release cannot decode an operation of rules version 2 in its log. */
     @Test
     void newOperationsAreNotLoggedUnderTheOldRules() throws IOException {
@@ -190,6 +212,25 @@ class ActivationTest {
         ledger.destroyDisk(ledger.getPrimary(ledger.getPartition(lock)));
         ledger.start(ledger.getPrimary(ledger.getPartition(lock)));
         new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    private Hash voidSpend(long offset) {
+        Spend spend = ledger.createSpend(lock, offset, 1, victim).spend();
+        assertThat(ledger.submit(new Operation.Reverse(spend), victim).outcome())
+                .isEqualTo(Outcome.VOIDED);
+        return spend.id();
+    }
+
+    private List<Hash> listEarlyReversals() {
+        List<Hash> spendIds = new ArrayList<>();
+        for (PageRequest next = EarlyReversalPage.FIRST_REQUEST; next != null; ) {
+            PageRequest request = next;
+            EarlyReversalPage page = ledger.call(
+                    callback -> ledger.client.getEarlyReversals(ledger.getPartition(lock), request, callback));
+            spendIds.addAll(page.spendIds());
+            next = page.next();
+        }
+        return spendIds;
     }
 
     private void assertMigratedAmounts() {

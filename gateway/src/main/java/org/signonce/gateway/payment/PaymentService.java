@@ -11,6 +11,7 @@ import org.signonce.client.receiver.CollectionPurpose;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.group.EarlyReversals;
 import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
 import org.signonce.gateway.group.RecentSpends;
@@ -51,6 +52,7 @@ public final class PaymentService {
     private final Receiver receiver;
     private final CertificateStore certificates;
     private final RecentSpends recentSpends;
+    private final EarlyReversals earlyReversals;
     private final MerchantRegistry merchants;
     private final GroupStateSynchronizer groupState;
     private final RetryResolver retries;
@@ -68,6 +70,7 @@ public final class PaymentService {
             Receiver receiver,
             CertificateStore certificates,
             RecentSpends recentSpends,
+            EarlyReversals earlyReversals,
             MerchantRegistry merchants,
             GroupStateSynchronizer groupState,
             RetryResolver retries) {
@@ -78,6 +81,7 @@ public final class PaymentService {
         this.receiver = receiver;
         this.certificates = certificates;
         this.recentSpends = recentSpends;
+        this.earlyReversals = earlyReversals;
         this.merchants = merchants;
         this.groupState = groupState;
         this.retries = retries;
@@ -111,7 +115,7 @@ public final class PaymentService {
 
     /** Returns false while every new payment is refused as unavailable. */
     public boolean isAdmitting() {
-        return !isStopping && groupState.isSynchronized() && certificates.isWritable();
+        return !isStopping && groupState.isSynchronized() && earlyReversals.isLoaded() && certificates.isWritable();
     }
 
     /** Refuses new payments from now on. Admitted ones continue. */
@@ -121,7 +125,8 @@ public final class PaymentService {
 
     private Validation admitRequest(
             long connectionId, PaymentRequest request, PaymentListener listener, long nowMillis) {
-        if (recentSpends.isReversed(request.payment().spend())) {
+        if (recentSpends.isReversed(request.payment().spend())
+                || earlyReversals.containsSpend(request.payment().spend())) {
             return Validation.ofRefusal(RefusalCode.REVERSED);
         }
         PaymentAttempt running = attempts.findAttempt(request, nowMillis);

@@ -139,7 +139,7 @@ public final class RetryResolver {
             return switch (CertificateEffect.of(details.status().certificate())) {
                 case PAID -> PaymentOutcome.ACCEPTED;
                 case PARTLY_PAID ->
-                    details.isPriorityClaim() || recentSpends.isCharged(getSpend())
+                    details.isClaimFromGateway() || recentSpends.isCharged(getSpend())
                             ? PaymentOutcome.ACCEPTED
                             : PaymentOutcome.ofRefusal(refusal);
                 case RETURNED, PARTLY_RETURNED -> PaymentOutcome.ofRefusal(RefusalCode.REVERSED);

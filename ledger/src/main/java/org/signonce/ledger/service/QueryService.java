@@ -103,6 +103,9 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_ACQUIRER,
                 key -> succeedIfFound(partition.getView().findAcquirer(key), "acquirer with key=" + key));
+        serve(
+                LedgerMethods.GET_EARLY_REVERSALS,
+                request -> new CallResult.Success<>(partition.getState().getEarlyReversals(request)));
         serve(LedgerMethods.GET_BATCH, this::getBatch);
         serve(
                 LedgerMethods.GET_LOCK,

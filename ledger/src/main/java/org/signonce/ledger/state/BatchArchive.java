@@ -129,7 +129,7 @@ public final class BatchArchive {
         int next = cursor;
         int entryBytes = 0;
         while (next < pointers.size() && entryBytes < EXPORT_PAGE_BYTES && blocks.size() < EXPORT_PAGE_BLOCKS) {
-            blocks.add(ExportBlock.readFrom(openBlob(pointers.getLong(next++))));
+            blocks.add(readBlock(pointers.getLong(next++)));
             entryBytes += blocks.getLast().entryBytes();
         }
         return new BlockPage(blocks, next < pointers.size() ? next : 0);
@@ -169,8 +169,15 @@ public final class BatchArchive {
     }
 
     void visitBlocks(Contents contents, Consumer<ExportBlock> visitor) {
-        SnapshotParts.readPointers(openBlob(contents.blockListPointer()))
-                .forEach((long pointer) -> visitor.accept(ExportBlock.readFrom(openBlob(pointer))));
+        readBlockPointers(contents).forEach((long pointer) -> visitor.accept(readBlock(pointer)));
+    }
+
+    LongArrayList readBlockPointers(Contents contents) {
+        return SnapshotParts.readPointers(openBlob(contents.blockListPointer()));
+    }
+
+    ExportBlock readBlock(long pointer) {
+        return ExportBlock.readFrom(openBlob(pointer));
     }
 
     /** Appends the next batch. */

@@ -11,6 +11,7 @@ import org.signonce.protocol.crypto.PublicKey;
 /** The encodings of the entries in a batch's operation section; docs/protocol/ledger.md specifies them. */
 final class Entries {
     static final int BOND_POSTING_TAG = 5;
+    static final int REVERSAL_TAG = 6;
     static final int CLAIM_PAYMENT_TAG = 10;
 
     private Entries() {}
@@ -47,8 +48,10 @@ final class Entries {
     }
 
     static Encodable encodeReversal(Outcome outcome, long refundAmount, Spend spend) {
-        return writer ->
-                writer.writeByte(6).write(outcome).writeVarint(refundAmount).write(spend);
+        return writer -> writer.writeByte(REVERSAL_TAG)
+                .write(outcome)
+                .writeVarint(refundAmount)
+                .write(spend);
     }
 
     static Encodable encodeRefund(Hash operationId, long amount, Spend spend) {

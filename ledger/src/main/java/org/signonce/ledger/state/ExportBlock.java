@@ -1,5 +1,6 @@
 package org.signonce.ledger.state;
 
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Spend;
@@ -47,6 +48,14 @@ public record ExportBlock(int entryBytes, long logPosition, byte[] data) impleme
             }
             default ->
                 throw new IllegalStateException("the command at position=%d has no entries".formatted(logPosition));
+        }
+    }
+
+    /** Visits nothing if the entries are in the log. */
+    void visitInlineEntries(NetworkId networkId, Consumer<ByteReader> visitor) {
+        ByteReader entries = new ByteReader(networkId, data);
+        while (logPosition == INLINE && entries.getRemaining() > 0) {
+            visitor.accept(new ByteReader(networkId, entries.readBytes("entry", Integer.MAX_VALUE)));
         }
     }
 

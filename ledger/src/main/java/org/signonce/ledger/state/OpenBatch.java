@@ -77,6 +77,10 @@ final class OpenBatch {
         return height;
     }
 
+    LongArrayList getBlockPointers() {
+        return section.getBlockPointers();
+    }
+
     long getTimeMillis() {
         return parameters.getBatchTimeMillis(height);
     }

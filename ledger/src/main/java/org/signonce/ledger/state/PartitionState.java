@@ -12,7 +12,9 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.EarlyReversalPage;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.Totals;
@@ -99,6 +101,10 @@ public final class PartitionState {
 
     public ClosedBatch getClosedBatch() {
         return Objects.requireNonNull(closedBatch, "no batch has closed yet");
+    }
+
+    public EarlyReversalPage getEarlyReversals(PageRequest request) {
+        return new EarlyReversalScanner(parameters, data, this::getBlockPointers).readPage(request);
     }
 
     public boolean hasDueReclaims() {
@@ -291,6 +297,15 @@ public final class PartitionState {
     /** Returns the newest batch all of whose credits have arrived. */
     private long getCreditedHeight() {
         return closedBatch == null || closedBatch.getSummary() != null ? getClosedHeight() : getClosedHeight() - 1;
+    }
+
+    private LongArrayList getBlockPointers(long height) {
+        if (height <= data.archive().getSealedHeight()) {
+            return data.archive().readBlockPointers(data.archive().readContents(height));
+        }
+        return height == getClosedHeight()
+                ? getClosedBatch().getBlockPointers()
+                : data.batch().getBlockPointers();
     }
 
     private boolean isCoordinator() {

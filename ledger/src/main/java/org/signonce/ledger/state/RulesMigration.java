@@ -53,10 +53,7 @@ final class RulesMigration {
 
     private void scanBlock(ExportBlock block, long height) {
         if (block.logPosition() == ExportBlock.INLINE) {
-            ByteReader entries = new ByteReader(networkId, block.data());
-            while (entries.getRemaining() > 0) {
-                scanEntry(new ByteReader(networkId, entries.readBytes("entry", Integer.MAX_VALUE)), height);
-            }
+            block.visitInlineEntries(networkId, entry -> scanEntry(entry, height));
             return;
         }
         List<SignedSpend> spends = null;

@@ -20,6 +20,7 @@ import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.EarlyReversalPage;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
@@ -244,6 +245,11 @@ public final class LedgerClient {
     /** Fails with {@code NOT_FOUND} unless {@code key} is an acquirer's identity key or one of its reversal keys. */
     public void getAcquirer(PublicKey key, Consumer<CallResult<AcquirerStatus>> callback) {
         caller.call(LedgerRouting.COORDINATOR_PARTITION, LedgerMethods.GET_ACQUIRER, key, callback);
+    }
+
+    public void getEarlyReversals(
+            int partition, PageRequest request, Consumer<CallResult<EarlyReversalPage>> callback) {
+        caller.call(partition, LedgerMethods.GET_EARLY_REVERSALS, request, callback);
     }
 
     public void getRegistry(Consumer<CallResult<Registry>> callback) {

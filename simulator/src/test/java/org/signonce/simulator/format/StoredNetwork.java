@@ -73,7 +73,7 @@ final class StoredNetwork {
 
     private final SimulatedMachine walletMachine = simulation.addClientMachine("wallet");
     private final SimulatedMachine terminalMachine = simulation.addClientMachine("terminal");
-    private final GatewayCredential credential = new TokenAuthority(testbed.acquirerSecrets.tokenSecret())
+    final GatewayCredential credential = new TokenAuthority(testbed.acquirerSecrets.tokenSecret())
             .issueTerminalCredential(merchantKey.getPublicKey(), 1);
     private int clientCount;
 

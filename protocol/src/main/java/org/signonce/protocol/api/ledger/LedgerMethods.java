@@ -155,6 +155,10 @@ public final class LedgerMethods {
     public static final Method<PublicKey, AcquirerStatus> GET_ACQUIRER =
             define(333, "get_acquirer", PublicKey.CODEC, Codec.of(AcquirerStatus::readFrom));
 
+    /** Every partition holds those of its own spends. */
+    public static final Method<PageRequest, EarlyReversalPage> GET_EARLY_REVERSALS =
+            define(334, "get_early_reversals", PAGE_REQUEST, Codec.of(EarlyReversalPage::readFrom));
+
     private LedgerMethods() {}
 
     private static <Q, R> Method<Q, R> define(int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {

@@ -65,6 +65,11 @@ public record SpendDetails(
         return lockPaidAmount + bondPaidAmount;
     }
 
+    /** A claim of rules version 1, which has no reserve, has priority whoever submitted it. */
+    public boolean isClaimFromGateway() {
+        return isPriorityClaim && reservedUntilHeight > 0;
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.write(status)
