@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.signonce.cluster.Directories;
@@ -64,12 +65,24 @@ class RollingUpgradeTest {
                 while (!remainingNodes.isEmpty()) {
                     runCheckedLoad(45, new UpgradeScenario(remainingNodes, program, release));
                 }
+                Path acquirerFile = Path.of(runCommand("acquirer", "create-identity", "-o", "json")
+                        .parseStdout()
+                        .get("public_file")
+                        .asText());
+                runCommand("acquirer", "register", acquirerFile);
+                runCommand("acquirer", "rotate-key");
                 runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, release));
 
                 program.assertTapsSettled();
             }
         }
         Directories.deleteRecursively(directory);
+    }
+
+    private CommandResult runCommand(Object... arguments) {
+        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--cluster", clusterDirectory))
+                        .toArray())
+                .requireSuccess();
     }
 
     private void runCheckedLoad(int durationSeconds, Scenario scenario) throws Exception {

@@ -27,8 +27,8 @@ import org.signonce.protocol.rpc.Method;
  * {@link Method} constant, each {@link Codec} constant, and each static method that takes only a {@link ByteReader}.
  */
 final class DecoderCatalog {
-    /** It has no decoder, and its fields cannot be listed without the Vector API, which the simulator's JVM lacks. */
-    private static final String VECTOR_API_CLASS_FILE = "org/signonce/ed25519/VectorField.class";
+    /** This package has no decoder, and its fields cannot be listed without the Vector API, which the simulator's JVM lacks. */
+    private static final String VECTOR_API_PACKAGE = "org/signonce/ed25519/";
 
     private DecoderCatalog() {}
 
@@ -86,7 +86,7 @@ final class DecoderCatalog {
         }
         return fileNames.stream()
                 .filter(name -> name.startsWith("org/signonce/") && name.endsWith(".class"))
-                .filter(name -> !name.equals(VECTOR_API_CLASS_FILE))
+                .filter(name -> !name.startsWith(VECTOR_API_PACKAGE))
                 .map(name -> name.replaceFirst("\\.class$", "").replace('/', '.'))
                 .toList();
     }
