@@ -3,6 +3,8 @@ package org.signonce.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
@@ -15,9 +17,11 @@ import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
@@ -37,6 +41,9 @@ public final class Ledger implements AutoCloseable {
     private final BlockingLoop loop;
     private final LedgerClient client;
 
+    /** The operations of {@link #apply} that got no decision. */
+    private final Queue<SignedOperation> undecidedOperations = new ConcurrentLinkedQueue<>();
+
     private Ledger(ProductionEnvironment environment, NetworkDirectory network) {
         this.loop = new BlockingLoop(environment);
         this.client = new LedgerClient(environment, network);
@@ -49,6 +56,11 @@ public final class Ledger implements AutoCloseable {
 
     /** Signs an operation with a fresh nonce. The ledger runs the result once, however often it is submitted. */
     public SignedOperation sign(Operation operation, SigningKey signerKey) {
+        if (operation instanceof Operation.Issue issue) {
+            issue.account().requireValidPoint();
+        } else if (operation instanceof Operation.Transfer transfer) {
+            transfer.payee().requireValidPoint();
+        }
         return loop.environment().callOnLoop(() -> client.signOperation(operation, signerKey));
     }
 
@@ -57,15 +69,32 @@ public final class Ledger implements AutoCloseable {
         return call(callback -> client.submitOperation(operation, callback));
     }
 
-    /** Signs and submits an operation, and throws {@link CallFailedException} if the ledger refuses it. */
+    /**
+     * Signs and submits an operation, and throws {@link CallFailedException} if the ledger refuses it. After a retryable
+     * exception, the next call of this object with equal arguments completes the same operation. To retry across a restart,
+     * store the result of {@link #sign}.
+     */
     public Decision apply(Operation operation, SigningKey signerKey) {
-        Decision decision = submit(sign(operation, signerKey));
+        SignedOperation signed = takeUndecidedOrSign(operation, signerKey);
+        try {
+            return apply(signed);
+        } catch (CallFailedException exception) {
+            if (exception.getCode().isRetryable()) {
+                undecidedOperations.add(signed);
+            }
+            throw exception;
+        }
+    }
+
+    /** Like {@link #submit(SignedOperation)}, but throws {@link CallFailedException} for a refusal. */
+    public Decision apply(SignedOperation signed) {
+        Decision decision = submit(signed);
         if (decision.outcome().isRefusal()) {
             throw new CallFailedException(
                     ErrorCode.FAILED_PRECONDITION,
                     "the ledger refused %s: %s"
                             .formatted(
-                                    operation.getClass().getSimpleName(),
+                                    signed.operation().getClass().getSimpleName(),
                                     decision.outcome().getExternalName()));
         }
         return decision;
@@ -83,6 +112,15 @@ public final class Ledger implements AutoCloseable {
 
     public AccountDetails getAccountDetails(PublicKey account) {
         return call(callback -> client.getAccountDetails(account, callback));
+    }
+
+    /** Returns whether {@code owner} has an account balance or a live lock. */
+    public boolean holdsFunds(PublicKey owner) {
+        return getAccount(owner).balance() > 0
+                || this.<Registry>call(callback -> client.getRegistry(0, callback)).committees().stream()
+                        .anyMatch(committee -> !this.<List<LockStatus>>call(
+                                        callback -> client.getLocks(committee.id(), owner, callback))
+                                .isEmpty());
     }
 
     public ClaimTotals getClaimTotals(PublicKey payee) {
@@ -145,6 +183,17 @@ public final class Ledger implements AutoCloseable {
     @Override
     public void close() {
         loop.environment().close();
+    }
+
+    private SignedOperation takeUndecidedOrSign(Operation operation, SigningKey signerKey) {
+        for (SignedOperation signed : undecidedOperations) {
+            if (signed.operation().equals(operation)
+                    && signed.signer().equals(signerKey.getPublicKey())
+                    && undecidedOperations.remove(signed)) {
+                return signed;
+            }
+        }
+        return sign(operation, signerKey);
     }
 
     private <R> R call(Consumer<Consumer<CallResult<R>>> starter) {

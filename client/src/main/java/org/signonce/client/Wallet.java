@@ -15,6 +15,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -105,12 +106,36 @@ public final class Wallet implements AutoCloseable {
 
     /** Pays another wallet. It is irreversible; if the result is not accepted yet, the wallet keeps trying. */
     public Transfer send(PublicKey recipient, long amount) {
-        return loop.await(() -> agent.send(recipient, amount));
+        try {
+            return loop.await(() -> agent.send(recipient, amount));
+        } catch (CallFailedException exception) {
+            throw new CallFailedException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "the transfer may be pending, and without a requestId it must not be repeated: "
+                            + exception.getMessage());
+        }
     }
 
-    /** Moves {@code amount} from the wallet's account into a new lock, which is spendable once it is confirmed. */
+    /**
+     * Like {@link #send(PublicKey, long)}, and safe to repeat: all calls with one {@code requestId} pay once.
+     *
+     * @param requestId 1 to 64 characters that the caller chooses, such as an order number
+     */
+    public Transfer send(PublicKey recipient, long amount, String requestId) {
+        return loop.await(() -> agent.send(recipient, amount, requestId));
+    }
+
+    /**
+     * Moves {@code amount} from the wallet's account into a new lock, which is spendable once it is confirmed. After a {@link
+     * CallFailedException}, a call with the same amount completes that funding.
+     */
     public Lock fund(long amount) {
         return loop.await(() -> agent.fund(amount));
+    }
+
+    /** Like {@link #fund(long)}. All calls with one {@code requestId} create one lock. */
+    public Lock fund(long amount, String requestId) {
+        return loop.await(() -> agent.fund(amount, requestId));
     }
 
     /** Reads the wallet's locks and account from the ledger. */

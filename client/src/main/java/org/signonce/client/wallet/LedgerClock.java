@@ -1,20 +1,34 @@
 package org.signonce.client.wallet;
 
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
+import org.signonce.runtime.Environment;
 
 /**
- * The newest ledger time that a wallet has seen, and its own wall clock at that moment. An estimate only ranks locks
- * for a payment: the receiver applies its own bound, so a wrong wall clock cannot cost funds.
+ * The newest ledger time that a wallet has seen, and its own clocks at that moment. Whatever moves coins or deletes a record
+ * is decided by ledger time. An estimate only serves while the wallet is offline, and the next refresh corrects it.
+ *
+ * @param monotonicMillis null if an earlier process has read the ledger time
  */
-record LedgerClock(long ledgerTimeMillis, long wallMillis) implements Encodable {
+record LedgerClock(
+        long ledgerTimeMillis, long wallMillis, @Nullable Long monotonicMillis) implements Encodable {
     static LedgerClock readFrom(ByteReader reader) {
-        return new LedgerClock(reader.readVarint(), reader.readLong());
+        return new LedgerClock(reader.readVarint(), reader.readLong(), null);
     }
 
-    long estimateTimeMillis(long currentWallMillis) {
-        return ledgerTimeMillis + Math.max(0, currentWallMillis - wallMillis);
+    /** Uses both clocks, because the wall clock can step back and the monotonic one stops while the device is suspended. */
+    long estimateTimeMillis(Environment environment) {
+        long monotonicElapsedMillis = monotonicMillis == null ? 0 : environment.getMonotonicMillis() - monotonicMillis;
+        return ledgerTimeMillis + Math.max(monotonicElapsedMillis, environment.getWallMillis() - wallMillis);
+    }
+
+    /** If neither clock tells the elapsed time, the recovery delay of a spend starts at the next refresh. */
+    long estimateReleaseTimeMillis(Environment environment) {
+        return monotonicMillis == null && environment.getWallMillis() < wallMillis
+                ? Long.MAX_VALUE
+                : estimateTimeMillis(environment);
     }
 
     @Override

@@ -29,7 +29,7 @@ import org.signonce.runtime.rpc.CallResult;
 final class LedgerReader {
     private static final Set<Outcome> CONSUMING_OUTCOMES =
             Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
-    private static final Duration REGISTRY_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration REGISTRY_TIMEOUT = Duration.ofSeconds(3);
 
     private final Environment environment;
     private final LedgerClient ledger;
@@ -77,11 +77,21 @@ final class LedgerReader {
                 }));
     }
 
-    /** Updates the committees if the ledger answers soon. A transfer does not depend on the ledger. */
-    CompletableFuture<?> tryReadRegistry() {
-        CompletableFuture<Void> timeout = new CompletableFuture<>();
-        environment.schedule(REGISTRY_TIMEOUT, () -> timeout.complete(null));
-        return CompletableFuture.anyOf(readRegistry(selectPartition()).exceptionally(_ -> null), timeout);
+    /** Updates the committees and returns the ledger time, or an estimate: a transfer does not depend on the ledger. */
+    CompletableFuture<Long> tryReadRegistryAndTime() {
+        int partition = selectPartition();
+        CompletableFuture<Long> timeMillis = new CompletableFuture<>();
+        environment.schedule(REGISTRY_TIMEOUT, () -> timeMillis.complete(store.clock.estimateTimeMillis(environment)));
+        var _ = Futures.<PartitionStatus>call(callback -> ledger.getStatus(partition, callback))
+                .thenAcceptBoth(
+                        readRegistry(partition),
+                        (status, _) -> timeMillis.complete(
+                                status.sealedHeader().header().timeMillis()));
+        return timeMillis;
+    }
+
+    CompletableFuture<SpendStatus> fetchSpendStatus(Spend spend) {
+        return Futures.call(callback -> ledger.getSpendStatus(spend, callback));
     }
 
     /** Waits for the batch after the one that the last refresh saw. */
@@ -109,7 +119,10 @@ final class LedgerReader {
 
     private void applyTime(PartitionStatus status) {
         sealedHeight = status.getSealedHeight();
-        store.clock = new LedgerClock(status.sealedHeader().header().timeMillis(), environment.getWallMillis());
+        store.clock = new LedgerClock(
+                status.sealedHeader().header().timeMillis(),
+                environment.getWallMillis(),
+                environment.getMonotonicMillis());
     }
 
     private CompletableFuture<Void> readRegistry(int partition) {

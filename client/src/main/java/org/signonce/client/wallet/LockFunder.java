@@ -1,7 +1,9 @@
 package org.signonce.client.wallet;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
@@ -27,11 +29,45 @@ final class LockFunder {
     }
 
     /** Logs the operation first, so that a retry after a crash or timeout cannot fund a second lock. */
-    CompletableFuture<Lock> fundLock(LockTerms terms, long amount) {
+    CompletableFuture<Lock> fundLock(LockTerms terms, long amount, @Nullable String requestKey) {
         SignedOperation funding =
                 ledger.signOperation(new Operation.FundLocks(List.of(new LockOrder(terms, amount))), key);
         state.fundings.put(funding.id(), funding);
+        if (requestKey != null) {
+            state.requests.addRequest(requestKey, new RequestTable.Request(null, funding, false));
+        }
         store.saveCheckpoint();
+        return completeFunding(funding);
+    }
+
+    /** Submits the funding of {@code requestKey} again, or returns an empty value if there is none. */
+    Optional<CompletableFuture<Lock>> repeatFunding(String requestKey, long amount) {
+        return Optional.ofNullable(state.requests.findRequest(requestKey)).map(request -> {
+            SignedOperation funding = request.funding();
+            if (funding == null || getLock(funding).amount() != amount) {
+                throw RequestTable.createReuseError(requestKey);
+            }
+            return completeFunding(funding);
+        });
+    }
+
+    /** Forgets the funding of {@code requestKey} if it was refused or the wallet has paid from its lock. */
+    void forgetFinishedFunding(String requestKey) {
+        RequestTable.Request request = state.requests.findRequest(requestKey);
+        SignedOperation funding = request == null ? null : request.funding();
+        if (funding != null && !state.fundings.containsKey(funding.id())) {
+            HeldLock held = state.locks.get(getLock(funding).computeId(state.networkId));
+            if (held == null || held.nextOffset > 0) {
+                state.requests.removeRequest(requestKey);
+            }
+        }
+    }
+
+    private Lock getLock(SignedOperation funding) {
+        return funding.getFundedLocks(state.networkId).getFirst();
+    }
+
+    private CompletableFuture<Lock> completeFunding(SignedOperation funding) {
         return store.awaitDurable().thenCompose(_ -> submitFunding(funding)).thenApply(outcome -> {
             if (outcome.isRefusal()) {
                 throw new WalletException(
@@ -39,9 +75,9 @@ final class LockFunder {
                                 ? WalletException.Code.INSUFFICIENT_FUNDS
                                 : WalletException.Code.REFUSED,
                         "the ledger refused to lock amount=%d of available account balance=%d: %s"
-                                .formatted(amount, state.accountBalance, outcome.getExternalName()));
+                                .formatted(getLock(funding).amount(), state.accountBalance, outcome.getExternalName()));
             }
-            return funding.getFundedLocks(state.networkId).getFirst();
+            return getLock(funding);
         });
     }
 
@@ -73,7 +109,7 @@ final class LockFunder {
                 .thenApply(decision -> {
                     if (state.fundings.remove(funding.id()) != null
                             && !decision.outcome().isRefusal()) {
-                        Lock lock = funding.getFundedLocks(state.networkId).getFirst();
+                        Lock lock = getLock(funding);
                         state.addLock(lock, true);
                         state.accountBalance = Math.max(0, state.accountBalance - lock.amount());
                     }

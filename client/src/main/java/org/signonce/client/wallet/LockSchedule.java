@@ -1,12 +1,18 @@
 package org.signonce.client.wallet;
 
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.crypto.PublicKey;
 
 /** The ledger times at which a wallet acts on a lock, derived from the network's margins. */
 record LockSchedule(NetworkParameters parameters) {
     private static final long MIN_RECOVERY_DELAY_MILLIS = 10_000;
     private static final long MAX_IDLE_INTERVAL_MILLIS = 300_000;
+
+    LockTerms createTerms(PublicKey owner, int committeeId, long timeMillis) {
+        return new LockTerms(owner, committeeId, timeMillis + parameters.lockLifetimeMillis());
+    }
 
     /** A receiver's bound runs up to two intervals ahead of the newest batch. */
     boolean isSpendable(Lock lock, long timeMillis) {

@@ -11,7 +11,8 @@ import org.signonce.protocol.Spend;
  * leaves at least half of the wallet's funds spendable.
  */
 final class RenewalPlanner {
-    private static final int MAX_LOCKS = 2 * Spend.MAX_INPUTS;
+    /** The largest locks, which a merge leaves alone. One spend can take them, the merged lock and one more. */
+    private static final int UNMERGED_LOCK_COUNT = Spend.MAX_INPUTS - 2;
 
     private final WalletState state;
     private final LockSchedule schedule;
@@ -37,9 +38,9 @@ final class RenewalPlanner {
                 (moves ? moving : staying).add(held);
             }
         }
-        if (staying.size() > MAX_LOCKS) {
+        if (staying.size() > Spend.MAX_INPUTS) {
             staying.sort(InputSelector.LARGEST_FIRST);
-            List<HeldLock> smallest = staying.subList(Spend.MAX_INPUTS, staying.size());
+            List<HeldLock> smallest = staying.subList(UNMERGED_LOCK_COUNT, staying.size());
             moving.addAll(smallest);
             smallest.clear();
         }

@@ -37,9 +37,18 @@ final class SpendSigner {
         return createSpend(inputs, payee, PaymentId.createRandom(0, environment.getRandom()), OpenSpend.Kind.TRANSFER);
     }
 
+    /** Like {@link #createTransfer}. One checkpoint holds both the spend and its request, so a crash cannot separate them. */
+    Spend createRequestedTransfer(List<Input> inputs, Payee payee, String requestKey) {
+        Spend spend = buildSpend(inputs, payee, PaymentId.createRandom(0, environment.getRandom()));
+        store.state.addSpend(createOpenSpend(spend, OpenSpend.Kind.TRANSFER));
+        store.state.requests.addRequest(requestKey, new RequestTable.Request(spend, null, false));
+        store.saveCheckpoint();
+        return spend;
+    }
+
     /** Logs the spend of {@code range} to the owner's account. */
     void createRecovery(Input range) {
-        store.appendSpend(new OpenSpend(deriveRecovery(range), OpenSpend.Kind.TRANSFER, estimateTimeMillis()));
+        store.appendSpend(createOpenSpend(deriveRecovery(range), OpenSpend.Kind.TRANSFER));
     }
 
     /** Depends only on the key and {@code range}, so retries, other devices and restores never sign competing ones. */
@@ -64,12 +73,16 @@ final class SpendSigner {
     }
 
     long estimateTimeMillis() {
-        return store.clock.estimateTimeMillis(environment.getWallMillis());
+        return store.clock.estimateTimeMillis(environment);
+    }
+
+    private OpenSpend createOpenSpend(Spend spend, OpenSpend.Kind kind) {
+        return new OpenSpend(spend, kind, store.clock.estimateReleaseTimeMillis(environment));
     }
 
     private Spend createSpend(List<Input> inputs, Payee payee, PaymentId paymentId, OpenSpend.Kind kind) {
         Spend spend = buildSpend(inputs, payee, paymentId);
-        store.appendSpend(new OpenSpend(spend, kind, estimateTimeMillis()));
+        store.appendSpend(createOpenSpend(spend, kind));
         return spend;
     }
 

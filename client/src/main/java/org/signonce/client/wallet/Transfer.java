@@ -9,10 +9,13 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 /**
  * A payment to another wallet.
  *
- * @param certificate the proof for the recipient, or null while the transfer is pending. It may still settle, and the wallet tracks a
- *     pending transfer until it is confirmed or its range is reclaimed; do not send it again.
+ * @param isAccepted false while the transfer is pending. The wallet keeps submitting it, so only a call with the same request
+ *     ID may repeat it.
+ * @param certificate the proof for the recipient. It is null while the transfer is pending, and if a repeated call finds
+ *     the transfer on the ledger.
  */
-public record Transfer(Spend spend, @Nullable Certificate certificate) {
+public record Transfer(
+        Spend spend, boolean isAccepted, @Nullable Certificate certificate) {
     static Transfer of(Spend spend, PaymentOutcome outcome) {
         RefusalCode refusal = outcome.refusal();
         if (refusal != null) {
@@ -20,10 +23,6 @@ public record Transfer(Spend spend, @Nullable Certificate certificate) {
                     WalletException.Code.REFUSED,
                     "spend %s was refused: %s".formatted(spend.id(), refusal.getDescription()));
         }
-        return new Transfer(spend, outcome.certificate());
-    }
-
-    public boolean isAccepted() {
-        return certificate != null;
+        return new Transfer(spend, outcome.isAccepted(), outcome.certificate());
     }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
@@ -45,6 +46,7 @@ public final class WalletAgent {
     private final CommitteeFinder finder;
     private final CompletionRequester completer;
     private final TransferSender transfers;
+    private final TransferService transferService;
     private CompletableFuture<?> lastLedgerTask = CompletableFuture.completedFuture(null);
     private long lastMaintenanceMillis;
 
@@ -66,6 +68,8 @@ public final class WalletAgent {
         this.finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         this.completer = new CompletionRequester(environment, router, signer);
         this.transfers = new TransferSender(environment, router, store, signer);
+        this.transferService = new TransferService(
+                store, schedule, signer, reader, finder, transfers, this::selectInputs, this::refresh);
     }
 
     /** Recovers the wallet from its log, or creates the log, and, if so configured, starts its maintenance. */
@@ -113,23 +117,38 @@ public final class WalletAgent {
 
     /** Pays another wallet with a new lock. It is irreversible, and the wallet repeats it while it is pending. */
     public CompletableFuture<Transfer> send(PublicKey recipient, long amount) {
+        return run(() -> transferService.send(recipient, amount, null));
+    }
+
+    /** Like {@link #send(PublicKey, long)}. All calls with one {@code requestId} pay once. */
+    public CompletableFuture<Transfer> send(PublicKey recipient, long amount, String requestId) {
         return run(() -> {
-            Arguments.requirePositive("amount", amount);
-            return reader.tryReadRegistry()
-                    .thenCompose(_ -> finder.requireCommittee(
-                            recipient, committeeId -> isGuardedBy(selectInputs(amount), committeeId)))
-                    .thenCompose(committeeId -> sendTransfer(recipient, amount, committeeId));
+            String requestKey = RequestTable.createKey(requestId);
+            return recordAnswer(requestKey, transferService.send(recipient, amount, requestKey), Transfer::isAccepted);
         });
     }
 
-    /** Moves {@code amount} from the account into a new lock, which is pending until its batch is confirmed. */
+    /**
+     * Moves {@code amount} from the account into a new lock, which is pending until its batch is confirmed. After a failure
+     * with an unknown outcome, a call with the same amount returns that lock, unless the wallet has paid from it.
+     */
     public CompletableFuture<Lock> fund(long amount) {
         return runLedgerTask(() -> {
-            Arguments.requirePositive("amount", amount);
-            return readLedger()
-                    .thenCompose(_ -> finder.requireCommittee(state.owner, _ -> false))
-                    .thenCompose(committeeId -> funder.fundLock(
-                            createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()), amount));
+            String requestKey = "amount=" + amount;
+            funder.forgetFinishedFunding(requestKey);
+            return fundOnce(amount, requestKey).thenCompose(lock -> {
+                state.requests.removeRequest(requestKey);
+                store.saveCheckpoint();
+                return store.awaitDurable().thenApply(_ -> lock);
+            });
+        });
+    }
+
+    /** Like {@link #fund(long)}. All calls with one {@code requestId} create one lock. */
+    public CompletableFuture<Lock> fund(long amount, String requestId) {
+        return runLedgerTask(() -> {
+            String requestKey = RequestTable.createKey(requestId);
+            return recordAnswer(requestKey, fundOnce(amount, requestKey), _ -> true);
         });
     }
 
@@ -182,30 +201,41 @@ public final class WalletAgent {
         if (spendableAmount < amount) {
             throw new WalletException(
                     WalletException.Code.INSUFFICIENT_FUNDS,
-                    "amount=%d exceeds spendable=%d".formatted(amount, spendableAmount));
+                    "amount=%d exceeds spendable=%d; pending=%d can pay once confirmed, and awaitingReclaim=%d after its fallback time"
+                            .formatted(
+                                    amount,
+                                    spendableAmount,
+                                    getBalance().pending(),
+                                    getBalance().awaitingReclaim()));
         }
         throw new WalletException(
                 WalletException.Code.FRAGMENTED_FUNDS,
-                "amount=%d needs more than %d locks or more than one committee".formatted(amount, Spend.MAX_INPUTS));
+                "amount=%d needs more than %d locks or more than one committee; synchronize the wallet"
+                        .formatted(amount, Spend.MAX_INPUTS));
     }
 
-    private boolean isGuardedBy(List<Input> inputs, int committeeId) {
-        return state.getLock(inputs.getFirst()).lock.committeeId() == committeeId;
+    private CompletableFuture<Lock> fundOnce(long amount, String requestKey) {
+        Arguments.requirePositive("amount", amount);
+        return readLedger()
+                .thenCompose(_ -> funder.repeatFunding(requestKey, amount)
+                        .orElseGet(() -> finder.requireCommittee(state.owner, _ -> false)
+                                .thenApply(committeeId ->
+                                        schedule.createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()))
+                                .thenCompose(terms -> funder.fundLock(terms, amount, requestKey))));
     }
 
-    private CompletableFuture<Transfer> sendTransfer(PublicKey recipient, long amount, int committeeId) {
-        List<Input> inputs = selectInputs(amount);
-        // A receiver accepts the spend only before this limit, which bounds the effect of a fast wall clock.
-        long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis()
-                - schedule.parameters().acceptMarginMillis();
-        LockTerms terms = createTerms(recipient, committeeId, Math.min(signer.estimateTimeMillis(), limitMillis));
-        Spend spend = signer.createTransfer(inputs, new Payee.NewLock(terms));
-        return transfers.send(spend, true).thenApply(outcome -> Transfer.of(spend, outcome));
-    }
-
-    private LockTerms createTerms(PublicKey owner, int committeeId, long timeMillis) {
-        return new LockTerms(
-                owner, committeeId, timeMillis + schedule.parameters().lockLifetimeMillis());
+    private <T> CompletableFuture<T> recordAnswer(
+            String requestKey, CompletableFuture<T> answer, Predicate<T> isFinal) {
+        return answer.whenComplete((result, failure) -> {
+            boolean isAnswered = failure == null
+                    ? isFinal.test(result)
+                    : Futures.unwrap(failure) instanceof WalletException refusal
+                            && refusal.getCode() != WalletException.Code.PAYMENT_ID_REUSED;
+            if (isAnswered) {
+                state.requests.markAnswered(requestKey);
+                store.saveCheckpoint();
+            }
+        });
     }
 
     private CompletableFuture<Void> readLedger() {
@@ -244,13 +274,13 @@ public final class WalletAgent {
     }
 
     private CompletableFuture<Void> createLocks(RenewalPlanner planner, int committeeId, long timeMillis) {
-        LockTerms terms = createTerms(state.owner, committeeId, timeMillis);
+        LockTerms terms = schedule.createTerms(state.owner, committeeId, timeMillis);
         var renewals = planner.planStep(committeeId, timeMillis).stream()
                 .map(inputs -> transfers.send(signer.createTransfer(inputs, new Payee.NewLock(terms)), false))
                 .toList();
         Balance balance = getBalance();
         CompletableFuture<?> topUp = needsTopUp(balance)
-                ? funder.fundLock(terms, balance.account())
+                ? funder.fundLock(terms, balance.account(), null)
                 : CompletableFuture.completedFuture(null);
         return CompletableFuture.allOf(Futures.collect(renewals), topUp);
     }
@@ -285,6 +315,10 @@ public final class WalletAgent {
         long idleMillis = environment.getMonotonicMillis() - lastMaintenanceMillis;
         return balance.pending() > 0
                 || needsTopUp(balance)
+                || state.locks.values().stream()
+                                .filter(held -> held.getUnsignedAmount() > 0 && !held.reclaimQueued)
+                                .count()
+                        > Spend.MAX_INPUTS
                 || !state.listActiveTransfers().isEmpty()
                 || (balance.unsettled() > 0 && idleMillis >= schedule.getRecoveryDelayMillis())
                 || idleMillis >= schedule.getIdleIntervalMillis();

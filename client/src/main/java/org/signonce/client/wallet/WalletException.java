@@ -10,7 +10,7 @@ public final class WalletException extends RuntimeException {
         INSUFFICIENT_FUNDS,
         /** The funds suffice, but not within 8 locks of one committee. Maintenance merges locks. */
         FRAGMENTED_FUNDS,
-        /** The payment ID was already paid: with another merchant or amount, or too long ago to repeat the payment. */
+        /** The payment ID was already paid: with another merchant or amount, or too long ago to repeat the payment. Also a request ID that was used with other arguments. */
         PAYMENT_ID_REUSED,
         /** The ledger or a gateway refused for good. */
         REFUSED,

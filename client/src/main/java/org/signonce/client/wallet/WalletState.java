@@ -39,6 +39,8 @@ final class WalletState implements Encodable {
     /** The funding operations without a ledger decision, by ID. */
     final Map<Hash, SignedOperation> fundings = new LinkedHashMap<>();
 
+    final RequestTable requests = new RequestTable();
+
     /** The digests of the signed invoices that are not in the archive yet. */
     final Set<Long> recentInvoices = new LinkedHashSet<>();
 
@@ -84,6 +86,9 @@ final class WalletState implements Encodable {
         } else {
             state.openSpends.values().forEach(state::addInvoice);
         }
+        if (version >= 3) {
+            state.requests.restore(reader);
+        }
         return state;
     }
 
@@ -100,6 +105,7 @@ final class WalletState implements Encodable {
         writer.writeList(
                 new ArrayList<>(committeePenalties.entrySet()),
                 (output, entry) -> output.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
+        writer.write(requests);
     }
 
     HeldLock addLock(Lock lock, boolean offsetKnown) {

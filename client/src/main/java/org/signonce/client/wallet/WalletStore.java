@@ -24,8 +24,8 @@ final class WalletStore {
     private static final String LOG_NAME = "wallet";
     private static final String ARCHIVE_NAME = "paid-invoices";
 
-    /** Version 2 extends the checkpoint. Records of version 1 are still read. */
-    private static final int VERSION = 2;
+    /** Versions 2 and 3 extend the checkpoint. Records of earlier versions are still read. */
+    private static final int VERSION = 3;
 
     private static final int MAX_SPENDS_PER_CHECKPOINT = 10_000;
     private static final int MAX_RECENT_INVOICES = 1_024;
@@ -52,7 +52,7 @@ final class WalletStore {
         List<LogRecord> records = readFromLastCheckpoint(parameters);
         if (records.isEmpty()) {
             state = new WalletState(parameters.networkId(), owner);
-            clock = new LedgerClock(parameters.genesisTimeMillis(), environment.getWallMillis());
+            clock = new LedgerClock(parameters.genesisTimeMillis(), environment.getWallMillis(), null);
             return;
         }
         LogRecord checkpoint = records.removeFirst();

@@ -55,6 +55,15 @@ class WalletPaymentTest {
     }
 
     @Test
+    void paysItsWholeBalanceAfterTwelveTopUpsAndMaintenance() {
+        Shop.Device device = shop.createWallet(Shop.MANUAL)
+                .fundLocks(LongStream.generate(() -> 100).limit(12).toArray());
+        device.synchronizeRepeatedly(6, 1_200);
+
+        assertThat(device.payAccepted(1_200).spend().amount()).isEqualTo(1_200);
+    }
+
+    @Test
     void concurrentPaymentsGetDisjointRanges() {
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         List<Payment> payments = shop.await(Futures.collect(LongStream.range(0, 100)

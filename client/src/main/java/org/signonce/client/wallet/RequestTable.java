@@ -1,0 +1,84 @@
+package org.signonce.client.wallet;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+
+/** What a wallet has signed for each call that its caller may repeat. */
+final class RequestTable implements Encodable {
+    private static final int MAX_REQUEST_ID_LENGTH = 64;
+    private static final int MAX_KEY_BYTES = 256;
+    private static final int MAX_ANSWERED_COUNT = 256;
+    private static final int MAX_COUNT = 100_000;
+
+    private final SequencedMap<String, Request> requestsByKey = new LinkedHashMap<>();
+
+    /** Holds a transfer or a funding. {@code isAnswered} is true once a call has had a final result. */
+    record Request(@Nullable Spend transfer, @Nullable SignedOperation funding, boolean isAnswered) {}
+
+    static String createKey(String requestId) {
+        Arguments.requireInRange("requestId length", requestId.length(), 1, MAX_REQUEST_ID_LENGTH);
+        return "requestId=" + requestId;
+    }
+
+    static WalletException createReuseError(String key) {
+        return new WalletException(WalletException.Code.PAYMENT_ID_REUSED, key + " was used with other arguments");
+    }
+
+    @Nullable
+    Request findRequest(String key) {
+        return requestsByKey.get(key);
+    }
+
+    void addRequest(String key, Request request) {
+        requestsByKey.putLast(key, request);
+        if (requestsByKey.size() > MAX_COUNT) {
+            requestsByKey.pollFirstEntry();
+        }
+    }
+
+    /** Evicts only answered requests, so that a call with an unknown outcome can be repeated at any later time. */
+    void markAnswered(String key) {
+        Request request = requestsByKey.get(key);
+        if (request != null) {
+            addRequest(key, new Request(request.transfer(), request.funding(), true));
+        }
+        requestsByKey.reversed().entrySet().stream()
+                .filter(entry -> entry.getValue().isAnswered())
+                .skip(MAX_ANSWERED_COUNT)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(requestsByKey::remove);
+    }
+
+    void removeRequest(String key) {
+        requestsByKey.remove(key);
+    }
+
+    void restore(ByteReader reader) {
+        for (int count = reader.readBoundedInt("request count", MAX_COUNT); count > 0; count--) {
+            addRequest(
+                    reader.readString("request key", MAX_KEY_BYTES),
+                    new Request(
+                            reader.readOptional(Spend::readFrom),
+                            reader.readOptional(SignedOperation::readFrom),
+                            reader.readBoolean()));
+        }
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarint(requestsByKey.size());
+        requestsByKey.forEach((key, request) -> writer.writeString(key)
+                .writeOptional(request.transfer())
+                .writeOptional(request.funding())
+                .writeBoolean(request.isAnswered()));
+    }
+}

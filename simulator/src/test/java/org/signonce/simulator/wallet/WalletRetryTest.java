@@ -1,0 +1,74 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.wallet.Transfer;
+import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.rpc.CallFailedException;
+
+/** Calls that are repeated after an unknown outcome. */
+class WalletRetryTest {
+    private final Shop shop = new Shop(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendWithOneRequestIdPaysOnce(boolean settlesBeforeTheRetry) {
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Shop.Device recipient = shop.createWallet(Shop.MANUAL);
+        PublicKey key = recipient.key.getPublicKey();
+        shop.isolate("operator-0", "operator-1", "operator-2");
+        CompletableFuture<Transfer> concurrent = sender.wallet.send(key, 400, "order-1");
+        Transfer pending = shop.await(sender.wallet.send(key, 400, "order-1"));
+        assertThat(pending.isAccepted()).isFalse();
+        assertThat(shop.await(concurrent)).isEqualTo(pending);
+        sender.restartAfterPowerLoss();
+        shop.simulation.getNetwork().heal();
+        shop.runBatches(5);
+        if (settlesBeforeTheRetry) {
+            shop.await(sender.wallet.synchronize());
+            sender.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(20));
+        }
+
+        assertThat(shop.await(sender.wallet.send(key, 400, "order-1")))
+                .extracting(Transfer::spend, Transfer::isAccepted)
+                .containsExactly(pending.spend(), true);
+        assertThatThrownBy(() -> shop.await(sender.wallet.send(key, 1, "order-1")))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.PAYMENT_ID_REUSED);
+        assertThat(sender.wallet.getBalance().spendable()).isEqualTo(600);
+        shop.await(sender.wallet.send(key, 400, "order-2"));
+        recipient.awaitBalance(balance -> balance.spendable() == 800, Duration.ofSeconds(20));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedFundingCreatesOneLockAndTheNextCallAnother(boolean hasRequestId) {
+        Shop.Device device = shop.createWallet(Shop.MANUAL);
+        Supplier<Lock> funding =
+                () -> shop.await(hasRequestId ? device.wallet.fund(300, "top-up") : device.wallet.fund(300));
+        shop.ledger.issueFunds(device.key.getPublicKey(), 1_000);
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> !message.isRequest() && message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
+        assertThatThrownBy(funding::get).isInstanceOf(CallFailedException.class);
+        assertThatThrownBy(funding::get).isInstanceOf(CallFailedException.class);
+        loss.cancel();
+        device.restartAfterPowerLoss();
+        device.synchronizeRepeatedly(3, 1_000);
+
+        Lock lock = funding.get();
+        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(700);
+        assertThat(shop.await(device.wallet.fund(300))).isNotEqualTo(lock);
+        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(400);
+    }
+}
