@@ -15,6 +15,7 @@ export {
 export { Network, type NetworkFile } from "./network.js";
 export type * from "./objects.js";
 export { computeLockId, computeSpendId, invoiceCodec, paymentCodec, spendCodec } from "./objects.js";
+export { formatPublicKey, parsePublicKey } from "./public-key.js";
 export { isRetryable, type RefusalCode } from "./refusals.js";
 export { CorruptStoreError } from "./store.js";
 export { type SubmitOptions, type TapOutcome, type TapRecord, Terminal, type TerminalOptions } from "./terminal.js";
@@ -24,4 +25,5 @@ export { type Bundle, bundleCodec, type Certificate, certificateCodec, type Evid
 export { type TransferOutcome, Wallet, type WalletOptions } from "./wallet.js";
 export type { Balance } from "./wallet-balance.js";
 export { WalletError } from "./wallet-error.js";
+export type { RequestOptions } from "./wallet-requests.js";
 export type { WaitingRange } from "./wallet-state.js";

@@ -31,6 +31,7 @@ import {
   type Spend,
   spendCodec,
 } from "./objects.js";
+import { validatePublicKey } from "./public-key.js";
 import { Deadline, retryUntil } from "./retry.js";
 import { CallError, type Endpoint, getOnlyElement, type Method, TlsTransport, type Transport } from "./transport.js";
 import { evidenceCodec } from "./votes.js";
@@ -207,6 +208,10 @@ const METHODS = {
 export type Registry = ReturnType<typeof METHODS.getRegistry.response.read>;
 export type OperatorRecord = Registry["operators"][number];
 
+export function isRefusal(outcome: LedgerOutcome): boolean {
+  return REFUSALS.some((refusal) => refusal === outcome);
+}
+
 export function sumIntervals(intervals: readonly Interval[]): bigint {
   return intervals.reduce((sum, { start, end }) => sum + end - start, 0n);
 }
@@ -220,9 +225,30 @@ export function computeOperationId(networkId: Hex, body: OperationBody): Hex {
   return computeHash(networkId, "ledger/operation", encode(operationBodyCodec, body));
 }
 
+function validateKeys(operation: Operation): Operation {
+  switch (operation.kind) {
+    case "issue":
+      return { ...operation, account: validatePublicKey(operation.account) };
+    case "transfer":
+      return { ...operation, payee: validatePublicKey(operation.payee) };
+    case "registerReversalKey":
+      return { ...operation, key: validatePublicKey(operation.key) };
+    case "fund":
+      return {
+        ...operation,
+        locks: operation.locks.map(({ terms, amount }) => ({
+          terms: { ...terms, owner: validatePublicKey(terms.owner) },
+          amount,
+        })),
+      };
+    case "reclaim":
+      return operation;
+  }
+}
+
 /** Signs with a random nonce. To retry, submit the returned object again: the ledger runs it once. */
 export function signOperation(networkId: Hex, key: SigningKey, operation: Operation): SignedOperation {
-  const body = { signer: key.publicKey, nonce: randomBytes(8).readBigUInt64BE(), operation };
+  const body = { signer: key.publicKey, nonce: randomBytes(8).readBigUInt64BE(), operation: validateKeys(operation) };
   return { body, signature: key.sign(computeOperationId(networkId, body)) };
 }
 

@@ -128,6 +128,12 @@ export class Store {
     return new Map(entries.map(([key, value]) => [key.slice(prefix.length), decode(codec, value)]));
   }
 
+  /** Returns the rest of the lowest key that starts with `prefix`. */
+  async findFirstKey(prefix: string): Promise<string | undefined> {
+    const [key] = await this.#database.keys({ gte: prefix, lt: `${prefix}\x7f`, limit: 1 }).all();
+    return key?.slice(prefix.length);
+  }
+
   /** Applies `changes` atomically. Resolves when they and all earlier writes are durable. A failure is permanent. */
   write(...changes: Change[]): Promise<void> {
     if (this.#queuedChanges === undefined) {

@@ -24,10 +24,12 @@ import type { RefusalCode } from "./refusals.js";
 import { Deadline, retryUntil } from "./retry.js";
 import { ReversalQueue } from "./reversals.js";
 import { type Change, Store } from "./store.js";
+import { UptimeClock } from "./terminal-clock.js";
 import { TlsTransport, type Transport } from "./transport.js";
 
 const INTENT_PREFIX = "intent/";
 const OUTCOME_PREFIX = "outcome/";
+const NONCE_TIME_DIGITS = 12;
 const MAX_INTENT_COUNT = 100_000;
 const OUTCOME_RETENTION_MILLIS = 30 * 24 * 3_600_000;
 const PRUNE_INTERVAL_MILLIS = 3_600_000;
@@ -58,9 +60,9 @@ const tapRecordCodec = struct<TapRecord>({
   spend: spendCodec,
 });
 
-/** A nonce starts with its time, so that old outcomes form one key range. Its other 80 bits are random. */
+/** A nonce starts with the uptime, so that old outcomes form one key range. Its other 80 bits are random. */
 function formatNoncePrefix(timeMillis: number): Hex {
-  return Math.max(0, timeMillis).toString(16).padStart(12, "0");
+  return Math.max(0, timeMillis).toString(16).padStart(NONCE_TIME_DIGITS, "0");
 }
 
 function replaceIntent({ signedSpend: { spend } }: Payment, state: TapRecord["state"]): Change[] {
@@ -85,6 +87,7 @@ function findMismatch(invoice: Invoice, { payee, inputs, paymentId }: Spend): Re
  */
 export class Terminal {
   readonly #store: Store;
+  readonly #clock: UptimeClock;
   readonly #gateways: GatewayClient;
   readonly #credential: Credential;
   readonly #reversals: ReversalQueue;
@@ -97,10 +100,12 @@ export class Terminal {
     readonly terminalId: bigint,
     credential: Credential,
     store: Store,
+    clock: UptimeClock,
     gateways: GatewayClient,
   ) {
     this.#credential = credential;
     this.#store = store;
+    this.#clock = clock;
     this.#gateways = gateways;
     this.#reversals = new ReversalQueue(gateways, credential, (payments) =>
       store.write(...payments.flatMap((payment) => replaceIntent(payment, "reversed"))),
@@ -124,7 +129,9 @@ export class Terminal {
     const gateways = new GatewayClient(network, options.transport ?? new TlsTransport(), options);
     const identity = `format 1, terminal ${terminalId} of merchant ${credential.merchant} on network ${network.networkId}`;
     const store = await Store.open(directory, identity, true);
-    const terminal = new Terminal(terminalId, credential, store, gateways);
+    const oldestNonce = (await store.findFirstKey(OUTCOME_PREFIX)) ?? "0";
+    const clock = await UptimeClock.load(store, Number.parseInt(oldestNonce.slice(0, NONCE_TIME_DIGITS), 16));
+    const terminal = new Terminal(terminalId, credential, store, clock, gateways);
     for (const payment of (await store.readAll(INTENT_PREFIX, paymentCodec)).values()) terminal.#reversals.add(payment);
     return terminal;
   }
@@ -142,7 +149,7 @@ export class Terminal {
   beginTap(amount: bigint): Invoice {
     const paymentId = Object.freeze({
       terminalId: this.terminalId,
-      nonce: formatNoncePrefix(Date.now()) + generateHex(10),
+      nonce: formatNoncePrefix(this.#clock.timeMillis) + generateHex(10),
     });
     const invoice = Object.freeze({ payee: this.#credential.merchant, amount, paymentId });
     encode(invoiceCodec, invoice);
@@ -209,7 +216,7 @@ export class Terminal {
   ): Promise<TapOutcome> {
     const { extraVotes = 0, includeCertificate = false } = options;
     const intent = { key: INTENT_PREFIX + invoice.paymentId.nonce, value: encode(paymentCodec, payment) };
-    await Promise.all([this.#store.write(intent), this.#pruneOutcomes()]);
+    await Promise.all([this.#store.write(intent, this.#clock.createChange()), this.#pruneOutcomes()]);
     const request = {
       credential: this.#credential,
       payment,
@@ -232,7 +239,7 @@ export class Terminal {
     this.#lastPruneMillis = performance.now();
     const deletedCount = await this.#store.deleteRange(
       OUTCOME_PREFIX,
-      OUTCOME_PREFIX + formatNoncePrefix(Date.now() - OUTCOME_RETENTION_MILLIS),
+      OUTCOME_PREFIX + formatNoncePrefix(this.#clock.timeMillis - OUTCOME_RETENTION_MILLIS),
       MAX_PRUNED_PER_TAP,
     );
     if (deletedCount === MAX_PRUNED_PER_TAP) this.#lastPruneMillis = Number.NEGATIVE_INFINITY;

@@ -35,10 +35,15 @@ export class Committees {
   }
 
   /**
-   * Returns the best committee that takes new locks and answers with a quorum. It prefers few convictions, and spreads
-   * owners evenly among equals. `needsNoCheck` is true for one that gets no lock, or only one that its own quorum certifies.
+   * Returns the best committee that takes new locks and answers with a quorum. It prefers few convictions, then the
+   * highest `getHeldAmount`, and spreads owners evenly among equals. `needsNoCheck` is true for one that gets no lock,
+   * or only one that its own quorum certifies.
    */
-  async findCommittee(owner: Hex, needsNoCheck: (committee: Committee) => boolean): Promise<Committee | undefined> {
+  async findCommittee(
+    owner: Hex,
+    needsNoCheck: (committee: Committee) => boolean,
+    getHeldAmount: (committee: Committee) => bigint = () => 0n,
+  ): Promise<Committee | undefined> {
     const computeRank = (committee: Committee) =>
       (this.#isCompromised(committee) ? 1_000 : 0) + this.#countConvictions(committee);
     const open = this.registry.committees.filter(
@@ -47,7 +52,8 @@ export class Committees {
     const keyHash = Number(computeKeyHash(this.guarantors.network.networkId, owner));
     for (const rank of [...new Set(open.map(computeRank))].sort((a, b) => a - b)) {
       const equals = open.filter((committee) => computeRank(committee) === rank);
-      for (const committee of [...equals.splice(keyHash % equals.length), ...equals]) {
+      const rotated = [...equals.splice(keyHash % equals.length), ...equals];
+      for (const committee of rotated.sort((a, b) => Number(getHeldAmount(b) - getHeldAmount(a)))) {
         if (needsNoCheck(committee) || (await this.#checkQuorum(committee, owner))) return committee;
       }
     }

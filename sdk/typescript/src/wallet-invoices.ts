@@ -2,7 +2,7 @@ import { bool, bytes, encode, type Hex } from "./codec.js";
 import { computeHash, keyCodec } from "./crypto.js";
 import { type PaymentId, paymentIdCodec } from "./objects.js";
 import type { Change, Store } from "./store.js";
-import { Table } from "./wallet-state.js";
+import { Table } from "./table.js";
 
 export const MAX_DIGEST_COUNT = 2 ** 15;
 const FILTER_BITS = 2 ** 25;

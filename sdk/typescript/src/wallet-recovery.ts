@@ -69,7 +69,7 @@ export class RangeRecovery {
     const assigned = new CoinSet(state);
     const overduePayments: Payment[] = [];
     for (const record of state.payments.entries.values()) {
-      if (record.state === "tap" && isOverdue(this.network, record.signedAtMillis))
+      if (record.state === "tap" && isOverdue(this.network, this.state, record.signedAtMillis))
         overduePayments.push(record.payment);
       else if (record.state !== "resolved" && !isRecovery(this.network.networkId, record))
         assigned.add(getSpend(record).inputs);

@@ -5,18 +5,17 @@ import { computeLockId, computeSpendId, type Spend, sumAmounts } from "./objects
 import type { Change } from "./store.js";
 import { verifyLockProof } from "./verifier.js";
 import { sumUnspentCoins } from "./wallet-balance.js";
+import { computeRecoveryDelayMillis } from "./wallet-clock.js";
 import type { Committees } from "./wallet-committees.js";
 import { WalletError } from "./wallet-error.js";
 import { getMaximum, getMinimum, getSpend, listHeldInputs, paysOwner, type WalletState } from "./wallet-state.js";
 
-const PAYMENT_RETENTION_MILLIS = 24n * 3_600_000n;
-const MIN_RECOVERY_DELAY_MILLIS = 10_000n;
+const RETENTION_MILLIS = 24n * 3_600_000n;
 const CONSUMING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "returned"];
 
 /** Returns whether a terminal and its gateway have had time to settle what was signed at `signedAtMillis`. */
-export function isOverdue({ confirmationDepth, batchIntervalMillis }: Network, signedAtMillis: bigint): boolean {
-  const ageMillis = BigInt(Date.now()) - signedAtMillis;
-  return ageMillis >= MIN_RECOVERY_DELAY_MILLIS && ageMillis >= (confirmationDepth + 1n) * batchIntervalMillis;
+export function isOverdue(network: Network, { clock }: WalletState, signedAtMillis: bigint): boolean {
+  return clock.timeMillis - signedAtMillis >= computeRecoveryDelayMillis(network);
 }
 
 /** One reading of a wallet's account, locks and spends from the ledger. */
@@ -33,11 +32,13 @@ export class Refresh {
   ) {}
 
   /**
-   * The spends are read last, and show which coins left the locks for a credit that the account did not include. All
-   * answers are applied in one turn, so no balance counts a coin twice.
+   * The time is read first, so that the locks are at least as new. The spends are read last, and show which coins left the
+   * locks for a credit that the account did not include. All answers are applied in one turn, so no balance counts a coin
+   * twice.
    */
   async run(): Promise<void> {
     const { state, ledger } = this;
+    await state.write([state.clock.setTime(await ledger.getTimeMillis()), ...this.#correctFutureTimes()]);
     const account = await ledger.getAccountDetails(this.owner);
     const statuses = await this.#fetchLocks();
     const records = [...state.payments.entries].filter(([, record]) => record.state !== "resolved");
@@ -134,7 +135,7 @@ export class Refresh {
     const record = payments.entries.get(key);
     if (record === undefined) return [];
     const spend = getSpend(record);
-    const isLate = isOverdue(this.network, record.signedAtMillis);
+    const isLate = isOverdue(this.network, this.state, record.signedAtMillis);
     const unspentAmount = certificate === undefined ? sumUnspentCoins(this.state, spend) : 0n;
     const isConsumed = unspentAmount < sumAmounts(spend.inputs);
     const isTap = spend.payee.kind === "account" && record.state === "tap";
@@ -148,11 +149,35 @@ export class Refresh {
     return isConsumed && certificate === undefined ? this.state.abandonTransfer(key) : [];
   }
 
+  /** An estimate of ledger time runs ahead after a clock step or a ledger stall. */
+  #correctFutureTimes(): Change[] {
+    const {
+      payments,
+      progress,
+      clock: { timeMillis },
+    } = this.state;
+    const maxTimeMillis = timeMillis + computeRecoveryDelayMillis(this.network);
+    return [
+      ...[...payments.entries]
+        .filter(([, { signedAtMillis }]) => signedAtMillis > maxTimeMillis)
+        .map(([key, record]) => payments.set(key, { ...record, signedAtMillis: timeMillis })),
+      ...[...progress.entries]
+        .filter(([, { observedAtMillis }]) => observedAtMillis > maxTimeMillis)
+        .map(([lockId, record]) => progress.set(lockId, { ...record, observedAtMillis: timeMillis })),
+    ];
+  }
+
   #deleteOldRecords(): Change[] {
-    const minSignedAtMillis = BigInt(Date.now()) - PAYMENT_RETENTION_MILLIS;
-    return [...this.state.payments.entries]
-      .filter(([, { state, signedAtMillis }]) => state === "resolved" && signedAtMillis < minSignedAtMillis)
-      .map(([key]) => this.state.payments.delete(key));
+    const { payments, requests, clock } = this.state;
+    const minTimeMillis = clock.timeMillis - RETENTION_MILLIS;
+    return [
+      ...[...payments.entries]
+        .filter(([, { state, signedAtMillis }]) => state === "resolved" && signedAtMillis < minTimeMillis)
+        .map(([key]) => payments.delete(key)),
+      ...[...requests.entries]
+        .filter(([, { answeredAtMillis }]) => answeredAtMillis !== undefined && answeredAtMillis < minTimeMillis)
+        .map(([key]) => requests.delete(key)),
+    ];
   }
 
   async #resynchronizeOffsets(): Promise<void> {
@@ -174,8 +199,8 @@ export class Refresh {
 
   #observeOffset(lockId: Hex, nextOffset: bigint): Change[] {
     const progress = this.state.getProgress(lockId);
-    if (!isOverdue(this.network, progress.observedAtMillis)) return [];
-    const observation = { observedOffset: nextOffset, observedAtMillis: BigInt(Date.now()) };
+    if (!isOverdue(this.network, this.state, progress.observedAtMillis)) return [];
+    const observation = { observedOffset: nextOffset, observedAtMillis: this.state.clock.timeMillis };
     return this.state.progress.update(lockId, {
       ...progress,
       overdueOffset: progress.observedOffset,

@@ -1,6 +1,5 @@
 import {
   bytes,
-  type Codec,
   count,
   decode,
   encode,
@@ -27,11 +26,16 @@ import {
   type ProvenLock,
   paymentCodec,
   type Spend,
+  spendCodec,
   sumAmounts,
 } from "./objects.js";
 import type { Change, Store } from "./store.js";
+import { Table } from "./table.js";
+import { LedgerClock } from "./wallet-clock.js";
 
 const SUMMARY_KEY = "account";
+/** The largest locks, which a merge leaves alone. One spend can take them, the merged lock and one more. */
+const UNMERGED_LOCK_COUNT = MAX_INPUT_COUNT - 2;
 const WAITING_REASONS = ["no_quorum", "held_by_operators", "completing_reversal", "conflict"] as const;
 
 /** Every coin below `nextOffset` may be signed already. */
@@ -52,8 +56,15 @@ export type LockProgress = {
  */
 export type PaymentRecord = {
   payment: Payment;
+  /** An estimate of ledger time. */
   signedAtMillis: bigint;
   state: "resolved" | "transfer" | "tap" | "recovering";
+};
+/** What the wallet has signed for a call that may be repeated, and the ledger time at which a call had a final result. */
+export type RequestRecord = {
+  transfer: Spend | undefined;
+  funding: SignedOperation | undefined;
+  answeredAtMillis: bigint | undefined;
 };
 /** Signed coins that did not settle in time, and that the last synchronization could not recover. */
 export type WaitingRange = { range: Input; reason: (typeof WAITING_REASONS)[number] };
@@ -71,37 +82,6 @@ type Summary = {
 export type CommitteePenalty = { committeeId: number; penalty: number };
 export type Selection = { input: Input; provenLock: ProvenLock };
 
-/** A map in memory whose mutators return the change that makes them durable. */
-export class Table<T> {
-  private constructor(
-    readonly prefix: string,
-    readonly codec: Codec<T>,
-    readonly entries: Map<string, T>,
-  ) {}
-
-  static async load<T>(store: Store, prefix: string, codec: Codec<T>): Promise<Table<T>> {
-    return new Table(prefix, codec, await store.readAll(prefix, codec));
-  }
-
-  set(key: string, value: T): Change {
-    const change = { key: this.prefix + key, value: encode(this.codec, value) };
-    this.entries.set(key, value);
-    return change;
-  }
-
-  /** Like `set`, with no change if the entry has this value already. */
-  update(key: string, value: T): Change[] {
-    const previous = this.entries.get(key);
-    const isEqual = previous !== undefined && !Buffer.compare(encode(this.codec, previous), encode(this.codec, value));
-    return isEqual ? [] : [this.set(key, value)];
-  }
-
-  delete(key: string): Change {
-    this.entries.delete(key);
-    return { key: this.prefix + key };
-  }
-}
-
 const lockRecordCodec = struct<LockRecord>({ lock: lockCodec, proof: optional(lockProofCodec), nextOffset: varint });
 const lockProgressCodec = struct<LockProgress>({
   settledRanges: list(struct({ start: varint, end: varint })),
@@ -118,6 +98,11 @@ const paymentRecordCodec = struct<PaymentRecord>({
   ),
   signedAtMillis: varint,
   state: enumeration(0, ["resolved", "transfer", "tap", "recovering"]),
+});
+const requestRecordCodec = struct<RequestRecord>({
+  transfer: optional(spendCodec),
+  funding: optional(signedOperationCodec),
+  answeredAtMillis: optional(varint),
 });
 const summaryCodec = struct<Summary>({
   available: varint,
@@ -139,6 +124,8 @@ export class WalletState {
     readonly payments: Table<PaymentRecord>,
     /** Funding operations without a receipt, by the ID of their lock. */
     readonly fundings: Table<SignedOperation>,
+    readonly requests: Table<RequestRecord>,
+    readonly clock: LedgerClock,
     private readonly summaries: Table<Summary>,
   ) {}
 
@@ -149,6 +136,8 @@ export class WalletState {
       await Table.load(store, "progress/", prefixed(1, lockProgressCodec)),
       await Table.load(store, "payment/", paymentRecordCodec),
       await Table.load(store, "funding/", signedOperationCodec),
+      await Table.load(store, "request/", prefixed(1, requestRecordCodec)),
+      await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),
     );
   }
@@ -180,7 +169,10 @@ export class WalletState {
       const nextOffset = offset + amount;
       return record !== undefined && record.nextOffset < nextOffset ? locks.set(lockId, { ...record, nextOffset }) : [];
     });
-    return [...offsetChanges, payments.set(recordKey, { payment, signedAtMillis: BigInt(Date.now()), state })];
+    return [
+      ...offsetChanges,
+      payments.set(recordKey, { payment, signedAtMillis: this.clock.estimateSigningTimeMillis(), state }),
+    ];
   }
 
   /** Stops submitting a transfer. A recovery spend is forgotten, because the next probe derives it again. */
@@ -261,8 +253,8 @@ export function selectInputs(
 }
 
 /**
- * Returns the inputs of the spends that move funds out of the committees for which `shouldMove` holds. Moving coins cannot
- * pay, so a step leaves at most half of the funds pending.
+ * Returns the inputs of the spends that move funds out of the committees for which `shouldMove` holds, and that merge
+ * locks which are too many for one spend. Moving coins cannot pay, so a step leaves at most half of the funds pending.
  */
 export function planMoveStep(
   state: WalletState,
@@ -274,8 +266,13 @@ export function planMoveStep(
   const getCommitteeId = (range: Selection) => range.provenLock.lock.terms.committeeId;
   let budget = (sumAmounts(ranges.map(({ input }) => input)) - pendingAmount + 1n) / 2n;
   const moves: Selection[][] = [];
-  for (const committeeId of [...new Set(ranges.map(getCommitteeId))].filter(shouldMove)) {
-    const committeeRanges = ranges.filter((range) => getCommitteeId(range) === committeeId);
+  const staying = ranges
+    .filter((range) => !shouldMove(getCommitteeId(range)))
+    .sort((a, b) => Number(b.input.amount - a.input.amount));
+  if (staying.length > MAX_INPUT_COUNT) staying.length = UNMERGED_LOCK_COUNT;
+  const moving = ranges.filter((range) => !staying.includes(range));
+  for (const committeeId of new Set(moving.map(getCommitteeId))) {
+    const committeeRanges = moving.filter((range) => getCommitteeId(range) === committeeId);
     for (const chunk of splitIntoChunks(committeeRanges, MAX_INPUT_COUNT)) {
       const amount = getMinimum(sumAmounts(chunk.map(({ input }) => input)), budget);
       if (amount > 0n) moves.push(selectInputs(chunk, amount) as Selection[]);

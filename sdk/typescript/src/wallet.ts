@@ -1,11 +1,9 @@
-import { mkdir, readFile, writeFile } from "node:fs/promises";
-import { join } from "node:path";
-import { encode, type Hex, varint } from "./codec.js";
-import { computeHash, generateHex, SigningKey } from "./crypto.js";
+import { encode, type Hex } from "./codec.js";
+import { computeHash, generateHex, type SigningKey } from "./crypto.js";
 import { GatewayClient, type GatewayOptions, type Refused } from "./gateway.js";
 import { GuarantorClient } from "./guarantor.js";
 import {
-  computeOperationId,
+  isRefusal,
   Ledger,
   type LedgerOptions,
   type LedgerOutcome,
@@ -28,16 +26,25 @@ import {
   type Spend,
   sumAmounts,
 } from "./objects.js";
+import { validatePublicKey } from "./public-key.js";
 import { isRetryable } from "./refusals.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
-import { Store } from "./store.js";
+import type { Store } from "./store.js";
 import { CallError, TlsTransport } from "./transport.js";
 import { type Balance, computeBalance, sumUnspentCoins } from "./wallet-balance.js";
 import { Committees } from "./wallet-committees.js";
+import { createWalletFiles, openWalletFiles, type WalletFiles } from "./wallet-directory.js";
 import { WalletError } from "./wallet-error.js";
 import { computeInvoiceDigest, PaidInvoices } from "./wallet-invoices.js";
 import { isRecovery, RangeRecovery } from "./wallet-recovery.js";
 import { Refresh } from "./wallet-refresh.js";
+import {
+  computeFundedLock,
+  createRequestKey,
+  createReuseError,
+  markAnswered,
+  type RequestOptions,
+} from "./wallet-requests.js";
 import {
   getMaximum,
   getSpend,
@@ -49,7 +56,6 @@ import {
 } from "./wallet-state.js";
 import { upgradeRecords } from "./wallet-upgrade.js";
 
-const KEY_FILE_NAME = "owner.key";
 const COMPLETION_TIMEOUT_MILLIS = 3_000;
 const TRANSFER_TIMEOUT_MILLIS = 10_000;
 const CONFIRMATION_MARGIN_MILLIS = 120_000;
@@ -69,7 +75,7 @@ export class Wallet {
   readonly #guarantors: GuarantorClient;
   /** `synchronize` skips these transfers, because a refusal is final only if nobody else has sent the spend. */
   readonly #sendingRecordKeys = new Set<string>();
-  #lastLedgerTask: Promise<unknown> = Promise.resolve();
+  readonly #lastTasksByQueue = new Map<string, Promise<unknown>>();
 
   private constructor(
     readonly network: Network,
@@ -91,23 +97,14 @@ export class Wallet {
 
   /** Generates a key in `directory`. An existing key is never adopted, because its signed ranges would be unknown. */
   static async create(network: Network, directory: string, options: WalletOptions = {}): Promise<Wallet> {
-    await mkdir(directory, { recursive: true, mode: 0o700 });
-    const seed = generateHex(32);
-    await writeFile(join(directory, KEY_FILE_NAME), `${seed}\n`, { flag: "wx", mode: 0o600, flush: true });
-    return Wallet.#load(network, directory, options, true);
+    return Wallet.#load(network, await createWalletFiles(network.networkId, directory), options);
   }
 
-  static open(network: Network, directory: string, options: WalletOptions = {}): Promise<Wallet> {
-    return Wallet.#load(network, directory, options, false);
+  static async open(network: Network, directory: string, options: WalletOptions = {}): Promise<Wallet> {
+    return Wallet.#load(network, await openWalletFiles(network.networkId, directory), options);
   }
 
-  static async #load(network: Network, directory: string, options: WalletOptions, isNew: boolean): Promise<Wallet> {
-    const key = new SigningKey((await readFile(join(directory, KEY_FILE_NAME), "utf8")).trim());
-    const store = await Store.open(
-      directory,
-      `format 1, wallet ${key.publicKey} on network ${network.networkId}`,
-      isNew,
-    );
+  static async #load(network: Network, { key, store }: WalletFiles, options: WalletOptions): Promise<Wallet> {
     const [state, invoices] = [await WalletState.load(store), await PaidInvoices.load(store)];
     const wallet = new Wallet(network, key, state, invoices, options);
     await state.write(upgradeRecords(network.networkId, state, invoices, (spend) => wallet.#signSpend(spend)));
@@ -136,37 +133,53 @@ export class Wallet {
       payment = this.#createPayment(this.#selectInputs(amount), { kind: "account", account: payee }, { ...paymentId });
       await this.#state.write([...this.#state.trackPayment(recordKey, payment, "tap"), ...this.#invoices.add(digest)]);
     } else {
-      await this.#store.write();
+      await this.#requireDurableState();
     }
     return structuredClone(payment);
   }
 
   /**
    * Moves `amount` from the ledger account into a new lock, and returns its ID once the ledger has accepted it. After a
-   * `CallError` the operation stays stored, and `synchronize` submits the same bytes.
+   * `CallError`, a call with the same `requestId` completes that funding. So does one without an ID and with the same amount,
+   * unless the wallet has paid from the lock.
    */
-  async fund(amount: bigint): Promise<Hex> {
+  async fund(amount: bigint, options: RequestOptions = {}): Promise<Hex> {
+    encode(amountCodec, amount);
+    const explicitKey = createRequestKey(options);
+    const requestKey = explicitKey ?? `amount=${amount}`;
     const { networkId } = this.network;
-    const terms = await this.#chooseTerms(this.publicKey, () => false);
-    const funding = signOperation(networkId, this.#key, { kind: "fund", locks: [{ terms, amount }] });
-    const fundingId = computeHash(
-      networkId,
-      "ledger/funding",
-      computeOperationId(networkId, funding.body),
-      encode(varint, 0n),
-    );
-    const lock = { terms, amount, fundingId };
-    const lockId = computeLockId(networkId, lock);
-    const outcome = await this.#runLedgerTask(async () => {
-      const { fundings, locks } = this.#state;
-      await this.#store.write(
-        fundings.set(lockId, funding),
-        locks.set(lockId, { lock, proof: undefined, nextOffset: 0n }),
-      );
-      return this.#submitFunding(lockId, funding);
+    const getLockId = (funding: SignedOperation) => computeLockId(networkId, computeFundedLock(networkId, funding));
+    return this.#runLedgerTask(async () => {
+      const { fundings, locks, requests } = this.#state;
+      const request = requests.entries.get(requestKey);
+      let funding = request?.funding;
+      if (request !== undefined && (funding === undefined || computeFundedLock(networkId, funding).amount !== amount)) {
+        throw createReuseError(requestKey);
+      }
+      if (
+        funding === undefined ||
+        (explicitKey === undefined && locks.entries.get(getLockId(funding))?.nextOffset !== 0n)
+      ) {
+        const terms = await this.#chooseTerms(this.publicKey, () => false);
+        funding = signOperation(networkId, this.#key, { kind: "fund", locks: [{ terms, amount }] });
+        await this.#store.write(
+          fundings.set(getLockId(funding), funding),
+          locks.set(getLockId(funding), {
+            lock: computeFundedLock(networkId, funding),
+            proof: undefined,
+            nextOffset: 0n,
+          }),
+          requests.set(requestKey, { transfer: undefined, funding, answeredAtMillis: undefined }),
+        );
+      }
+      await this.#requireDurableState();
+      const outcome = await this.#submitFunding(getLockId(funding), funding);
+      await (explicitKey === undefined
+        ? this.#store.write(requests.delete(requestKey))
+        : markAnswered(this.#state, requestKey));
+      if (outcome !== "applied") throw new WalletError(outcome, `the ledger refused to lock amount=${amount}`);
+      return getLockId(funding);
     });
-    if (outcome !== "applied") throw new WalletError(outcome, `the ledger refused to lock amount=${amount}`);
-    return lockId;
   }
 
   /**
@@ -181,15 +194,30 @@ export class Wallet {
 
   /**
    * Pays `recipient` with a new lock; with the wallet's own key this renews funds. The transfer is irreversible. After
-   * `pending`, `synchronize` sends the same bytes, so do not call `send` again for it.
+   * `pending`, `synchronize` sends the same bytes, and only a call with the same `requestId` may repeat it.
    */
-  async send(recipient: Hex, amount: bigint): Promise<TransferOutcome> {
+  async send(recipient: string, amount: bigint, options: RequestOptions = {}): Promise<TransferOutcome> {
     encode(amountCodec, amount);
-    const terms = await this.#chooseTerms(
-      recipient,
-      ({ id }) => this.#selectInputs(amount)[0]?.provenLock.lock.terms.committeeId === id,
-    );
-    return this.#sendTransfer(this.#selectInputs(amount), terms);
+    const owner = validatePublicKey(recipient);
+    const requestKey = createRequestKey(options);
+    const startTransfer = async () => {
+      const terms = await this.#chooseTerms(
+        owner,
+        ({ id }) => this.#selectInputs(amount)[0]?.provenLock.lock.terms.committeeId === id,
+      );
+      return this.#sendTransfer(this.#selectInputs(amount), terms, requestKey);
+    };
+    if (requestKey === undefined) return startTransfer();
+    return this.#runInOrder(requestKey, async () => {
+      const request = this.#state.requests.entries.get(requestKey);
+      const spend = request?.transfer;
+      const isEqual =
+        spend?.payee.kind === "lock" && spend.payee.terms.owner === owner && sumAmounts(spend.inputs) === amount;
+      if (request !== undefined && !isEqual) throw createReuseError(requestKey);
+      const outcome = await (spend === undefined ? startTransfer() : this.#repeatTransfer(spend));
+      if (outcome.kind !== "pending") await markAnswered(this.#state, requestKey);
+      return outcome;
+    });
   }
 
   /** Queues the return of each lock's unspent coins to the account at its fallback time. The locks stay spendable. */
@@ -213,8 +241,8 @@ export class Wallet {
   }
 
   /**
-   * Reads the ledger, repeats pending fundings and transfers, recovers the coins of failed taps and conflicts, and moves
-   * funds out of a retired or compromised committee.
+   * Reads the ledger, repeats pending fundings and transfers, recovers the coins of failed taps and conflicts, merges
+   * locks, and moves funds out of a retired or compromised committee.
    */
   synchronize(): Promise<Balance> {
     return this.#runLedgerTask(async () => {
@@ -223,27 +251,40 @@ export class Wallet {
       const context = [this.network, this.ledger, committees, this.#state, this.publicKey] as const;
       await new Refresh(...context).run();
       await this.#recoverRanges(new RangeRecovery(...context));
-      await this.#leaveCommittees(committees);
+      await this.#moveFunds(committees);
       return this.getBalance();
     });
   }
 
   async close(): Promise<void> {
     this.ledger.close();
-    await this.#lastLedgerTask;
+    await Promise.all(this.#lastTasksByQueue.values());
     await this.#store.close();
   }
 
   /** Tasks run one at a time, so that a stale list of locks cannot bring back a closed lock with offset 0. */
   #runLedgerTask<T>(task: () => Promise<T>): Promise<T> {
-    const result = this.#lastLedgerTask.then(task);
-    this.#lastLedgerTask = Promise.allSettled([result]).then(() => {});
+    return this.#runInOrder("ledger", task);
+  }
+
+  /** Rejects if the store has failed, in which case an earlier record may not be durable. */
+  #requireDurableState(): Promise<void> {
+    return this.#store.write();
+  }
+
+  #runInOrder<T>(queueName: string, task: () => Promise<T>): Promise<T> {
+    const tasks = this.#lastTasksByQueue;
+    const result = Promise.resolve(tasks.get(queueName)).then(task);
+    const lastTask: Promise<unknown> = Promise.allSettled([result]).then(
+      () => tasks.get(queueName) === lastTask && tasks.delete(queueName),
+    );
+    tasks.set(queueName, lastTask);
     return result;
   }
 
-  /** The wall clock only steers the choice of locks. The three intervals cover the gateway's upper bound on ledger time. */
-  #computeMinFallbackTime(): bigint {
-    return BigInt(Date.now()) + this.network.acceptMarginMillis + 3n * this.network.batchIntervalMillis;
+  /** The three intervals cover the gateway's upper bound on ledger time. */
+  #computeMinFallbackTime(timeMillis = this.#state.clock.timeMillis): bigint {
+    return timeMillis + this.network.acceptMarginMillis + 3n * this.network.batchIntervalMillis;
   }
 
   #computeConfirmationTimeout(): number {
@@ -254,12 +295,18 @@ export class Wallet {
 
   /** Nothing may be awaited between this and `trackPayment`, so that concurrent calls cannot overlap. */
   #selectInputs(amount: bigint): Selection[] {
-    const ranges = listSpendableRanges(this.#state.locks.entries, this.#computeMinFallbackTime());
-    const selections = selectInputs(ranges, amount, this.#state.getSummary().committeePenalties);
-    if (selections !== undefined) return selections;
+    const { clock, locks } = this.#state;
+    // If the wall clock has stepped forward, only the last ledger time finds the locks that are still spendable.
+    for (const timeMillis of [clock.estimateTimeMillis(), clock.timeMillis]) {
+      const ranges = listSpendableRanges(locks.entries, this.#computeMinFallbackTime(timeMillis));
+      const selections = selectInputs(ranges, amount, this.#state.getSummary().committeePenalties);
+      if (selections !== undefined) return selections;
+    }
+    const { spendable, pending, awaitingReclaim } = this.getBalance();
     throw new WalletError(
       "insufficient_funds",
-      `no 8 locks of one committee cover amount=${amount}; spendable=${this.getBalance().spendable}`,
+      `no 8 locks of one committee cover amount=${amount}; spendable=${spendable}, pending=${pending} can pay once confirmed, ` +
+        `and awaitingReclaim=${awaitingReclaim} after its fallback time`,
     );
   }
 
@@ -297,6 +344,7 @@ export class Wallet {
   async #submitFunding(lockId: Hex, funding: SignedOperation): Promise<LedgerOutcome> {
     const { outcome } = await this.ledger.submitOperation(funding);
     const state = this.#state;
+    if (!state.fundings.entries.has(lockId)) return outcome;
     const { available } = state.getSummary();
     const amount = state.locks.entries.get(lockId)?.lock.amount ?? 0n;
     await state.write([
@@ -308,16 +356,40 @@ export class Wallet {
     return outcome;
   }
 
-  async #sendTransfer(selections: readonly Selection[], terms: LockTerms): Promise<TransferOutcome> {
+  async #sendTransfer(
+    selections: readonly Selection[],
+    terms: LockTerms,
+    requestKey?: string,
+  ): Promise<TransferOutcome> {
     const nonce = generateHex(16);
     const payment = this.#createPayment(selections, { kind: "lock", terms }, { terminalId: 0n, nonce });
     this.#sendingRecordKeys.add(nonce);
     try {
-      await this.#state.write(this.#state.trackPayment(nonce, payment, "transfer"));
+      const changes = this.#state.trackPayment(nonce, payment, "transfer");
+      const request = { transfer: payment.signedSpend.spend, funding: undefined, answeredAtMillis: undefined };
+      if (requestKey !== undefined) changes.push(this.#state.requests.set(requestKey, request));
+      await this.#state.write(changes);
       return await this.#submitTransfer(nonce, payment);
     } finally {
       this.#sendingRecordKeys.delete(nonce);
     }
+  }
+
+  /** The coins are read before the decision, so consumed coins without a decision belong to another spend. */
+  async #repeatTransfer(spend: Spend): Promise<TransferOutcome> {
+    const spendId = computeSpendId(this.network.networkId, spend);
+    await this.#requireDurableState();
+    const record = this.#state.payments.entries.get(spend.paymentId.nonce);
+    if (record?.state === "transfer") {
+      // A refusal is not final, because an earlier attempt may still settle.
+      const { kind } = await this.#submitTransfer(spend.paymentId.nonce, record.payment);
+      if (kind !== "refused") return { spendId, kind };
+    }
+    await this.synchronize();
+    const isConsumed = sumUnspentCoins(this.#state, spend) < sumAmounts(spend.inputs);
+    const { certificate } = await this.ledger.getSpendStatus(spend);
+    if (certificate !== undefined && !isRefusal(certificate.outcome)) return { spendId, kind: "accepted" };
+    return isConsumed ? { spendId, kind: "refused", code: "conflict" } : { spendId, kind: "pending" };
   }
 
   async #submitTransfer(recordKey: string, payment: Payment): Promise<TransferOutcome> {
@@ -361,8 +433,7 @@ export class Wallet {
     }
     const transfers = listTransfers();
     await state.write([...changes, ...state.updateSummary({ waitingRanges })]);
-    // This rejects if the store has failed, in which case an earlier record may not be durable.
-    await this.#store.write();
+    await this.#requireDurableState();
     await Promise.all([
       ...transfers.map(([key, { payment }]) => this.#submitTransfer(key, payment)),
       ...reversedPayments.map((payment) =>
@@ -373,12 +444,18 @@ export class Wallet {
     ]);
   }
 
-  async #leaveCommittees(committees: Committees): Promise<void> {
+  async #moveFunds(committees: Committees): Promise<void> {
     const planMoves = (target: Committee) =>
       planMoveStep(this.#state, this.#computeMinFallbackTime(), this.getBalance().pending, (sourceId) =>
         committees.shouldMove(committees.getCommittee(sourceId), target),
       );
-    const target = await committees.findCommittee(this.publicKey, (committee) => planMoves(committee).length === 0);
+    const ranges = listSpendableRanges(this.#state.locks.entries, this.#computeMinFallbackTime());
+    const target = await committees.findCommittee(
+      this.publicKey,
+      (committee) => planMoves(committee).length === 0,
+      ({ id }) =>
+        sumAmounts(ranges.flatMap(({ input, provenLock }) => (provenLock.lock.terms.committeeId === id ? input : []))),
+    );
     if (target === undefined || planMoves(target).length === 0) return;
     const terms = await this.#createTerms(this.publicKey, target);
     await Promise.all(planMoves(target).map((selections) => this.#sendTransfer(selections, terms)));

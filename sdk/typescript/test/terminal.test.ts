@@ -206,3 +206,23 @@ test("a directory opens once at a time, and only for its terminal", async (conte
   await terminal.close();
   await assert.rejects(Terminal.open(NETWORK, directory, API_KEY.replace("_7_", "_8_")), /belongs to/);
 });
+
+test("an outcome is kept for 30 days of uptime, whatever the wall clock says", async (context) => {
+  const dayMillis = 86_400_000;
+  let monotonicMillis = 0;
+  context.mock.method(performance, "now", () => monotonicMillis);
+  context.mock.timers.enable({ apis: ["Date"], now: 0 });
+  const handlers = { [SUBMIT]: () => [ACCEPTED] };
+  const first = await openTerminal(context, handlers);
+  await first.terminal.submit(first.invoice, first.payment, LONG_TIMEOUT);
+  await first.terminal.close();
+
+  for (const expectedState of ["accepted", undefined]) {
+    context.mock.timers.tick(400 * dayMillis);
+    const { terminal, invoice, payment } = await openTerminal(context, handlers, first.directory);
+    monotonicMillis += 20 * dayMillis;
+    await terminal.submit(invoice, payment, LONG_TIMEOUT);
+    assert.equal((await terminal.getTap(first.invoice.paymentId))?.state, expectedState);
+    await terminal.close();
+  }
+});

@@ -245,8 +245,9 @@ export class MockNetwork extends MockTransport {
     return true;
   }
 
-  sealBatch(): void {
-    this.#height++;
+  /** Each batch advances ledger time by a second. */
+  sealBatches(batchCount: bigint): void {
+    this.#height += batchCount;
     this.#accountBalance += this.#creditInTransit;
     this.#creditInTransit = 0n;
   }

@@ -22,7 +22,6 @@ import {
 
 /** Returns a wallet with one lock of 10,000 on a network whose gateways run. */
 async function createFixture(context: TestContext) {
-  context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
   const fixture = await createWallet(context, 10_000n);
   const { transport } = fixture;
   transport.startGateways();
@@ -37,13 +36,12 @@ async function createFixture(context: TestContext) {
     /** Synchronizes through several recovery delays, and checks each time that the amounts sum to `expectedTotal`. */
     synchronizeRepeatedly: async (wallet: Wallet, expectedTotal: bigint): Promise<Balance> => {
       for (let count = 0; count < 8; count++) {
-        if (count % 2 === 1) transport.sealBatch();
+        if (count % 2 === 1) transport.sealBatches(10n);
         const { waitingRanges: _, owed: _owed, ...amounts } = await wallet.synchronize();
         assert.equal(
           Object.values(amounts).reduce((sum, amount) => sum + amount),
           expectedTotal,
         );
-        context.mock.timers.tick(5_000);
       }
       return wallet.getBalance();
     },

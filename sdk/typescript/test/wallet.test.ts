@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { rmSync, statSync } from "node:fs";
+import { renameSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { generateHex } from "../src/crypto.js";
@@ -63,8 +63,11 @@ test("no signature is released once the store has failed", async (context) => {
 });
 
 test("a payment takes at most 8 locks of one committee, none of them near its fallback time", async (context) => {
-  const { wallet, statuses } = await createWallet(context, ...Array<bigint>(9).fill(10n), 50n);
+  const { wallet, transport, statuses } = await createWallet(context);
+  // Without an open committee the wallet cannot merge its locks.
+  transport.retiredIds.push(0, 1);
   statuses.push(
+    ...[...Array<bigint>(9).fill(10n), 50n].map((amount) => createLockStatus(wallet.publicKey, amount)),
     createLockStatus(wallet.publicKey, 100n, { committeeId: 1 }),
     createLockStatus(wallet.publicKey, 500n, {
       fallbackTimeMillis: NETWORK.genesisTimeMillis + NETWORK.acceptMarginMillis,
@@ -145,12 +148,11 @@ test("a refusal by a second gateway leaves a transfer pending", async (context) 
 
 test("a payment ID is paid once: with another amount, after pruning, and after a restart", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
-  context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
   const invoice = createInvoice(280n);
   transport.submit(await wallet.pay(invoice));
   await assert.rejects(wallet.pay({ ...invoice, amount: 281n }), { code: "payment_id_reused" });
 
-  context.mock.timers.tick(25 * 3_600_000);
+  transport.sealBatches(25n * 3_600n);
   await wallet.synchronize();
   const restarted = await openAfterCrash();
   await assert.rejects(restarted.pay(invoice), { code: "payment_id_reused" });
@@ -206,4 +208,31 @@ test("the key file is private, is never replaced, and does not open without its 
   await assert.rejects(Wallet.create(NETWORK, directory), { code: "EEXIST" });
   rmSync(join(directory, "state"), { recursive: true });
   await assert.rejects(Wallet.open(NETWORK, directory), /missing/);
+});
+
+test("a creation that failed at any of its writes can be repeated", async (context) => {
+  for (const emptyFileName of ["owner.key", "owner.key.partial"]) {
+    const directory = createDirectory();
+    writeFileSync(join(directory, emptyFileName), "", { mode: 0o600 });
+    await (await Wallet.create(NETWORK, directory)).close();
+    await (await Wallet.open(NETWORK, directory)).close();
+  }
+  const directory = createDirectory();
+  context.mock.method(Store, "open", () => Promise.reject(new Error("ENOSPC")), { times: 1 });
+  await assert.rejects(Wallet.create(NETWORK, directory), /ENOSPC/);
+  const wallet = await Wallet.create(NETWORK, directory);
+  await wallet.close();
+
+  renameSync(join(directory, "owner.key"), join(directory, "owner.key.partial"));
+  const resumed = await Wallet.create(NETWORK, directory);
+  await resumed.close();
+  assert.equal(resumed.publicKey, wallet.publicKey);
+});
+
+test("twelve top-ups are merged, so that one payment can take them all", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context);
+  transport.startGateways();
+  statuses.push(...Array.from({ length: 12 }, () => createLockStatus(wallet.publicKey, 100n)));
+  await wallet.awaitPendingFunds();
+  assert.ok(transport.submit(await wallet.pay(createInvoice(1_200n))));
 });

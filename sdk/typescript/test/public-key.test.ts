@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { EncodingError, formatPublicKey, parsePublicKey, signOperation } from "../src/index.js";
+import { LEDGER_KEY } from "./vectors.js";
+import { createWallet } from "./wallet-fixtures.js";
+
+const CHECKSUMMED = "d75a980182B10AB7d54Bfed3C964073A0eE172f3dAa62325Af021a68f707511A";
+const PLAIN = CHECKSUMMED.toLowerCase();
+
+test("the checksum detects every wrong digit", () => {
+  assert.equal(formatPublicKey(PLAIN), CHECKSUMMED);
+  assert.equal(parsePublicKey(CHECKSUMMED), PLAIN);
+  assert.throws(() => parsePublicKey(PLAIN), /has no checksum/);
+  for (const [index, original] of [...CHECKSUMMED].entries()) {
+    for (const digit of "0123456789abcdefABCDEF".replace(original, "")) {
+      assert.throws(() => parsePublicKey([...CHECKSUMMED].with(index, digit).join("")), /does not match its checksum/);
+    }
+  }
+});
+
+test("nothing is signed for a key that is off the curve or has mixed order", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  for (const key of ["02", "03"].map((yCoordinate) => yCoordinate.padEnd(64, "0"))) {
+    await assert.rejects(wallet.send(key, 1n), EncodingError);
+    assert.throws(
+      () => signOperation(wallet.network.networkId, LEDGER_KEY, { kind: "transfer", payee: key, amount: 1n }),
+      EncodingError,
+    );
+  }
+  assert.equal((await wallet.send(CHECKSUMMED, 1_000n)).kind, "accepted");
+});
