@@ -12,6 +12,7 @@ import org.signonce.cli.cluster.PolicyCommand;
 import org.signonce.cli.cluster.ProcessCommands;
 import org.signonce.cli.cluster.ShardCommand;
 import org.signonce.cli.common.ErrorReporter;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.demo.DemoCommand;
 import org.signonce.cli.evidence.EvidenceCommand;
 import org.signonce.cli.merchant.MerchantCommand;
@@ -104,6 +105,12 @@ public final class SignonceCommand {
     }
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
+        int exitCode = createCommandLine().execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+        // A PrintStream hides its write errors, such as a full disk under a redirected API key.
+        if (exitCode == ExitCode.OK && System.out.checkError()) {
+            System.err.println("error: the command has run, but its result could not be written to stdout");
+            exitCode = ExitCode.ERROR;
+        }
+        System.exit(exitCode);
     }
 }

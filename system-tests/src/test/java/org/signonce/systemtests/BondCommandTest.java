@@ -5,6 +5,7 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -12,7 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.Json;
 
@@ -49,6 +53,8 @@ class BondCommandTest {
 
         assertRefused(
                 "below_floor", "floor of 3", "committee", "register", 1, "--operators", "operator-3", "--threshold", 1);
+        assertThat(CLUSTER.runCommand("bond", "post", "operator-0", "--issue").exitCode())
+                .isEqualTo(ExitCode.USAGE);
         assertRefused("bond_frozen", "retirement of committees [0]", "bond", "release", "operator-0");
         assertThat(CLUSTER.runCommand("committee", "register", 1, "--operators", "operator-3")
                         .stderr())
@@ -77,6 +83,7 @@ class BondCommandTest {
         assertThat(getBalance(CLUSTER.getDeployment().readOperatorKey(3).getPublicKey()))
                 .isZero();
         assertThat(showBond("operator-3").get("amount").asLong()).isZero();
+        assertRefused("insufficient_funds", "nothing was released", "bond", "release", "operator-3");
     }
 
     @Test
@@ -98,6 +105,7 @@ class BondCommandTest {
         CLUSTER.runCommand("policy", "set-min-bond", MIN_BOND + 1, "--force").requireSuccess();
         assertThat(runJsonCommand("committee", "list").findValuesAsText("state"))
                 .containsExactly("below_floor", "underbonded");
+        assertThat(CLUSTER.runCommand("policy", "raise-floor", 5).exitCode()).isEqualTo(ExitCode.USAGE);
 
         CLUSTER.runCommand("policy", "set-min-bond", MIN_BOND).requireSuccess();
         assertThat(runJsonCommand("committee", "list").findValuesAsText("state"))
@@ -107,7 +115,8 @@ class BondCommandTest {
     @Test
     @Order(4)
     void bondOfARetiredCommitteeIsReleasedAtTheBatchThatShowNames() throws Exception {
-        CLUSTER.runCommand("committee", "retire", 1).requireSuccess();
+        assertThat(CLUSTER.runCommand("committee", "retire", 1).exitCode()).isEqualTo(ExitCode.USAGE);
+        CLUSTER.runCommand("committee", "retire", 1, "--force").requireSuccess();
         long releasableHeight = showBond("operator-3").get("releasable_height").asLong();
 
         waitUntil(
@@ -117,6 +126,37 @@ class BondCommandTest {
         JsonNode result = runJsonCommand("bond", "release", "operator-3");
         assertThat(result.get("height").asLong()).isGreaterThanOrEqualTo(releasableHeight);
         assertThat(result.get("released_amount").asLong()).isEqualTo(MIN_BOND);
+    }
+
+    /** No batch is confirmed while partition 1 is paused, and the payer's account is in partition 0. */
+    @Test
+    @Order(5)
+    void interruptedPostingIsCompletedByTheSameCommand() throws Exception {
+        Path keyFile = CLUSTER.createDirectory("treasury").resolve("treasury.key");
+        LedgerRouting routing = new LedgerRouting(CLUSTER.getNetwork());
+        PublicKey treasury = Stream.generate(
+                        () -> KeyFiles.generateSigningKey(keyFile).getPublicKey())
+                .filter(key -> routing.getAccountPartition(key) == 0)
+                .findFirst()
+                .orElseThrow();
+        CLUSTER.issueFunds(treasury, 2_000);
+        Object[] post = {"bond", "post", "operator-2", "--payer-key", keyFile, "--amount", 700};
+        NodeSpec partition = CLUSTER.getDeployment().listNodes(Role.LEDGER).getLast();
+        FutureTask<CommandResult> interrupted = new FutureTask<>(() -> CLUSTER.runCommand(post));
+        CLUSTER.getCluster().pauseNode(partition);
+        try {
+            Thread thread = Thread.ofPlatform().start(interrupted);
+            waitUntil(
+                    "the command awaits the batch",
+                    () -> getBalance(treasury) == 1_300 && thread.getState() == Thread.State.TIMED_WAITING);
+            thread.interrupt();
+            assertThat(interrupted.get().exitCode()).isNotEqualTo(ExitCode.OK);
+        } finally {
+            CLUSTER.getCluster().resumeNode(partition);
+        }
+
+        assertThat(runJsonCommand(post).at("/bond/amount").asLong()).isEqualTo(MIN_BOND + 700);
+        assertThat(runJsonCommand(post).at("/bond/amount").asLong()).isEqualTo(MIN_BOND + 1_400);
     }
 
     private static void assertRefused(String expectedCode, String expectedMessage, Object... arguments) {

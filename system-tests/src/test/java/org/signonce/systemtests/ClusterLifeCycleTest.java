@@ -73,6 +73,9 @@ class ClusterLifeCycleTest {
                 .containsIgnoringCase("lock");
 
         runCommand("cluster", "kill", "watchtower-0", "--cluster", directory).requireSuccess();
+        assertThat(runCommand("cluster", "kill", "watchtower-0", "--cluster", directory)
+                        .exitCode())
+                .isEqualTo(ExitCode.USAGE);
         assertThat(getStatus().exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
         runCommand("cluster", "down", "--cluster", directory).requireSuccess();
         assertThat(listStates()).containsOnly("stopped");

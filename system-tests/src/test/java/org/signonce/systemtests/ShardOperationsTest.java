@@ -64,7 +64,7 @@ class ShardOperationsTest {
     @Test
     @Order(1)
     void splitsMovesAndMergesShards() throws Exception {
-        CLUSTER.runCommand("shard", "split", "0").requireSuccess();
+        repeatAfterTimeouts("shard", "split", "0");
         assertThat(admin.describeOperator().shards())
                 .extracting(shard -> shard.range().start())
                 .containsExactly(0L, 0x2000_0000L, 0x4000_0000L, 0x8000_0000L, 0xc000_0000L);
@@ -74,7 +74,7 @@ class ShardOperationsTest {
         assertThat(admin.describeOperator().shards().getFirst().members())
                 .containsExactly("operator-0-3", "operator-0-2", "operator-0-1");
 
-        CLUSTER.runCommand("shard", "merge", "0").requireSuccess();
+        repeatAfterTimeouts("shard", "merge", "0");
         assertThat(CLUSTER.runCommand("shard", "list", "--output", "json")
                         .parseStdout()
                         .get("shards"))
@@ -175,6 +175,15 @@ class ShardOperationsTest {
                     .isNotEmpty()
                     .doesNotContain(VoteProbe.VOTED);
         }
+    }
+
+    /** With a timeout of 0 the command gives up as soon as it has started the operation. */
+    private static void repeatAfterTimeouts(String command, String subcommand, String shard) throws Exception {
+        waitUntil("the command succeeds", () -> {
+            CommandResult result = CLUSTER.runCommand(command, subcommand, shard, "--timeout", 0);
+            assertThat(result.exitCode()).as(result.toString()).isIn(ExitCode.OK, ExitCode.UNAVAILABLE);
+            return result.exitCode() == ExitCode.OK;
+        });
     }
 
     private OperatorStatus waitForShards(Predicate<OperatorStatus.Shard> condition) throws InterruptedException {

@@ -2,6 +2,7 @@ package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.TIMEOUT;
 import static org.signonce.systemtests.CommandResult.runCommand;
@@ -12,11 +13,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Terminal;
@@ -37,9 +42,11 @@ import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.storage.StorageException;
 
 /** The Java SDK and the wallet commands on real processes. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WalletSystemTest {
     @RegisterExtension
     static final ClusterExtension CLUSTER =
@@ -52,17 +59,8 @@ class WalletSystemTest {
         Wallet wallet = CLUSTER.createFundedWallet(5_000);
         Terminal terminal = CLUSTER.openTerminal(merchant);
         List<NodeSpec> ledgerNodes = CLUSTER.getDeployment().listNodes(Role.LEDGER);
-        List<Spend> spends;
-        try {
-            for (NodeSpec node : ledgerNodes) {
-                CLUSTER.getCluster().pauseNode(node);
-            }
-            spends = runConcurrently(Collections.nCopies(500, () -> payAccepted(wallet, terminal, 7)));
-        } finally {
-            for (NodeSpec node : ledgerNodes) {
-                CLUSTER.getCluster().resumeNode(node);
-            }
-        }
+        List<Spend> spends =
+                runWhilePaused(ledgerNodes, Collections.nCopies(500, () -> payAccepted(wallet, terminal, 7)));
 
         assertThat(spends.stream().map(spend -> spend.inputs().getFirst()).map(Input::offset))
                 .doesNotHaveDuplicates();
@@ -228,9 +226,7 @@ class WalletSystemTest {
 
     @Test
     void payCommandSignsAnInvoiceOfflineAndRepeatsTheSameBytes() throws Exception {
-        Path directory = CLUSTER.createDirectory("commands").resolve("wallet");
-        runWalletCommand(
-                "create", directory, "--cluster", CLUSTER.getDeployment().directory());
+        Path directory = createWalletDirectory();
         runWalletCommand("fund", directory, "--issue", "--amount", 1_000);
         Terminal terminal = CLUSTER.openTerminal(CLUSTER.createMerchant().getPublicKey());
         Tap tap = terminal.beginTap(280);
@@ -256,6 +252,137 @@ class WalletSystemTest {
 
         assertThat(result.get("double_spend_refusal").asText()).isEqualTo("conflict");
         assertThat(result.get("merchant_credit").asLong()).isEqualTo(6 * 280);
+    }
+
+    @Test
+    void sendAndFundThatAreRepeatedAfterARetryableErrorHaveOneEffect() throws Exception {
+        Path alice = createWalletDirectory();
+        Path bob = createWalletDirectory();
+        runWalletCommand("fund", alice, "--issue", "--amount", 1_000);
+        Object[] send = {"wallet", "send", "-w", alice, "--to", getKey(bob), "--amount", 300, "-o", "json"};
+        Object[] fund = {"wallet", "fund", "-w", bob, "--issue", "--amount", 50, "-o", "json"};
+        List<CommandResult> failures = runWhilePaused(
+                CLUSTER.getDeployment().listNodes(Role.GUARANTOR).subList(0, 3),
+                List.of(() -> runCommand(send), () -> runCommand(fund)));
+        assertThat(failures).allMatch(failure -> failure.stderr().contains("\"retryable\":true"));
+
+        ClusterExtension.waitUntil(
+                "the send is repeated", () -> runCommand(send).exitCode() == ExitCode.OK);
+        ClusterExtension.waitUntil(
+                "the funding is repeated", () -> runCommand(fund).exitCode() == ExitCode.OK);
+        assertThat(getSpendable(runWalletCommand("sync", alice))).isEqualTo(700);
+        assertThat(runWalletCommand("balance", bob).get("account").asLong()).isZero();
+
+        assertThat(runCommand(send)
+                        .requireSuccess()
+                        .parseStdout()
+                        .get("resumed")
+                        .asBoolean())
+                .isFalse();
+        ClusterExtension.waitUntil("Bob has both sends", () -> getSpendable(runWalletCommand("balance", bob)) == 650);
+    }
+
+    /** The connection is open before the pause, so the ledger runs the first attempt of the issue when it resumes. */
+    @Test
+    void issueAndRestoreCanBeRepeatedAfterALedgerTimeout() throws Exception {
+        Path keyFile = createWalletDirectory().resolve(Wallet.KEY_FILE_NAME);
+        PublicKey owner = Wallet.readKey(keyFile).getPublicKey();
+        Object[] restore = {
+            "wallet", "restore", "-w", CLUSTER.createDirectory("restored"), "--key-file", keyFile, "-o", "json"
+        };
+        CLUSTER.issueFunds(owner, 1);
+        List<Object> failures = runWhilePaused(
+                CLUSTER.getDeployment().listNodes(Role.LEDGER),
+                List.of(
+                        () -> catchThrowable(() -> CLUSTER.issueFunds(owner, 500)),
+                        () -> CLUSTER.runCommand(restore).exitCode()));
+        assertThat(failures.getFirst()).isInstanceOf(CallFailedException.class);
+        assertThat(failures.getLast()).isEqualTo(ExitCode.UNAVAILABLE);
+
+        CLUSTER.issueFunds(owner, 500);
+        assertThat(CLUSTER.runCommand(restore)
+                        .requireSuccess()
+                        .parseStdout()
+                        .get("account")
+                        .asLong())
+                .isEqualTo(501);
+    }
+
+    @Test
+    void sendRefusesEveryMistypedKey() throws Exception {
+        Path alice = createWalletDirectory();
+        runWalletCommand("fund", alice, "--issue", "--amount", 1_000);
+        String checksummed = getKey(createWalletDirectory());
+        String plain = checksummed.toLowerCase(Locale.ROOT);
+        for (String key : List.of(checksummed, plain)) {
+            for (int index = 0; index < key.length(); index++) {
+                String mistyped =
+                        key.substring(0, index) + (key.charAt(index) == '0' ? '1' : '0') + key.substring(index + 1);
+                assertThat(runCommand("wallet", "send", "-w", alice, "--to", mistyped, "--amount", 1)
+                                .exitCode())
+                        .as(mistyped)
+                        .isEqualTo(ExitCode.USAGE);
+            }
+        }
+        assertThat(runCommand("wallet", "send", "-w", alice, "--to", plain, "--amount", 1)
+                        .stderr())
+                .contains("has no checksum");
+
+        runWalletCommand("send", alice, "--to", plain, "--amount", 10, "--no-checksum");
+        CLUSTER.issueFunds(PublicKey.fromHex(plain), 1);
+        runWalletCommand("send", alice, "--to", plain, "--amount", 10);
+        assertThat(getSpendable(runWalletCommand("balance", alice))).isEqualTo(980);
+    }
+
+    /** These are the steps of the operator guide. They close the genesis committee, so this test runs last. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void offlineAndRunningWalletsPayWhileTheNetworkLeavesTheirCommittee() throws Exception {
+        Terminal terminal = CLUSTER.openTerminal(CLUSTER.createMerchant().getPublicKey());
+        Wallet offline = CLUSTER.createFundedWallet(100_000);
+        Wallet running = CLUSTER.createFundedWallet(100_000);
+        assertThat(CLUSTER.runCommand("committee", "retire", 0).exitCode()).isEqualTo(ExitCode.USAGE);
+        CLUSTER.runCommand(
+                        "committee",
+                        "register",
+                        1,
+                        "--operators",
+                        "operator-0,operator-1,operator-2,operator-3,operator-4")
+                .requireSuccess();
+        CLUSTER.runCommand("policy", "raise-floor", 3).requireSuccess();
+        CLUSTER.runCommand("committee", "retire", 0).requireSuccess();
+
+        ClusterExtension.waitUntil("the running wallet has moved", () -> {
+            payAccepted(offline, terminal, 10);
+            payAccepted(running, terminal, 10);
+            return running.synchronize().locks().stream().allMatch(lock -> lock.committeeId() == 1);
+        });
+        assertThat(payAccepted(offline, terminal, 10).committeeId()).isZero();
+        assertThat(payAccepted(running, terminal, 10).committeeId()).isEqualTo(1);
+    }
+
+    private static Path createWalletDirectory() throws Exception {
+        Path directory = CLUSTER.createDirectory("commands").resolve("wallet");
+        runWalletCommand(
+                "create", directory, "--cluster", CLUSTER.getDeployment().directory());
+        return directory;
+    }
+
+    private static String getKey(Path directory) {
+        return runWalletCommand("key", directory).get("public_key").asText();
+    }
+
+    private static <T> List<T> runWhilePaused(List<NodeSpec> nodes, List<Callable<T>> tasks) throws Exception {
+        try {
+            for (NodeSpec node : nodes) {
+                CLUSTER.getCluster().pauseNode(node);
+            }
+            return runConcurrently(tasks);
+        } finally {
+            for (NodeSpec node : nodes) {
+                CLUSTER.getCluster().resumeNode(node);
+            }
+        }
     }
 
     private static Wallet restoreWallet(SigningKey key) throws Exception {

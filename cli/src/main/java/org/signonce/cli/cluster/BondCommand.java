@@ -2,18 +2,17 @@ package org.signonce.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.cli.common.RetryRecord;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
-import org.signonce.protocol.api.ledger.SignedOperation;
-import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallFailedException;
@@ -48,8 +47,9 @@ public final class BondCommand {
         @Option(
                 names = "--nonce",
                 paramLabel = "N",
-                description = "Commands with the same nonce, payer and amount post once. Default: random.")
-        private long nonce = new SecureRandom().nextLong(Long.MAX_VALUE);
+                description =
+                        "Commands with the same nonce, payer and amount post once. Default: that of an unfinished run, or a new one.")
+        private @Nullable Long nonce;
     }
 
     @Command(name = "show", description = "Print bonds, their claims and payers, and when they can be released.")
@@ -82,21 +82,24 @@ public final class BondCommand {
                 post.payerKeyFile != null ? KeyFiles.readSigningKey(post.payerKeyFile) : options.readIssuerKey();
         try (RegistryClient registry = options.connect()) {
             PublicKey operator = RegistryClient.findOperatorKey(registry.fetchOperatorNames(), operatorName);
-            BondView bond = BondView.fetch(registry, operatorName, operator);
-            long amount = post.amount != null ? post.amount : Math.max(0, bond.minBond() - bond.amount());
-            if (post.amount != null || amount > 0) {
+            List<?> arguments = Arrays.asList("bond post", operator, payerKey.getPublicKey(), post.amount, post.nonce);
+            options.runOnce(post.payerKeyFile, arguments, retry -> {
+                long amount = post.amount != null
+                        ? post.amount
+                        : retry.findValue("amount", Long.class)
+                                .orElseGet(() -> getMissingAmount(BondView.fetch(registry, operatorName, operator)));
                 submitBond(
                         registry,
-                        new Operation.PostBond(operator, amount),
+                        new Operation.PostBond(operator, retry.storeIfAbsent("amount", Long.class, amount)),
                         payerKey,
                         post.issuesAmount ? options.readIssuerKey() : null,
-                        post.nonce);
-                bond = BondView.fetch(registry, operatorName, operator);
-            }
-            options.output.printResult(
-                    Map.of("posted_amount", amount, "payer", payerKey.getPublicKey(), "bond", bond),
-                    "Posted %d. The bond of %s is %d, and the minimum is %d."
-                            .formatted(amount, operatorName, bond.amount(), bond.minBond()));
+                        post.nonce != null ? post.nonce : retry.getNonce());
+                BondView bond = BondView.fetch(registry, operatorName, operator);
+                options.output.printResult(
+                        Map.of("posted_amount", amount, "payer", payerKey.getPublicKey(), "bond", bond),
+                        "Posted %d. The bond of %s is %d, and the minimum is %d."
+                                .formatted(amount, operatorName, bond.amount(), bond.minBond()));
+            });
         }
     }
 
@@ -109,23 +112,48 @@ public final class BondCommand {
             // The earlier rules would pay the bond to the account of the voting key, which every node holds.
             registry.fetchActivePolicy();
             PublicKey operator = RegistryClient.findOperatorKey(registry.fetchOperatorNames(), operatorName);
-            BondView bond = BondView.fetch(registry, operatorName, operator);
-            long height = registry.applyOperation(
-                    new Operation.ReleaseBond(operator),
-                    options.readIssuerKey(),
-                    outcome -> outcome == Outcome.BOND_FROZEN
-                            ? RegistryClient.createRefusal(
-                                    outcome,
-                                    "the bond of %s can be released only %s"
-                                            .formatted(operatorName, bond.describeRelease()))
-                            : RegistryClient.describeRefusal(outcome));
-            options.output.printResult(
-                    Map.of("height", height, "released_amount", bond.amount(), "payers", bond.payers()),
-                    "Released %d from the bond of %s".formatted(bond.amount(), operatorName)
-                            + bond.payers().stream()
-                                    .map(payer -> "\n  %d to account %s".formatted(payer.amount(), payer.account()))
-                                    .collect(Collectors.joining()));
+            options.runOnce(
+                    null,
+                    List.of("bond release", operator),
+                    retry -> submitRelease(options, registry, retry, BondView.fetch(registry, operatorName, operator)));
         }
+    }
+
+    private static long getMissingAmount(BondView bond) {
+        if (bond.amount() >= bond.minBond()) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "amount_required",
+                    "nothing was posted: the bond of %s is %d, and the minimum is %d; pass --amount"
+                            .formatted(bond.operator(), bond.amount(), bond.minBond()));
+        }
+        return bond.minBond() - bond.amount();
+    }
+
+    private static void submitRelease(
+            RegistryOptions options, RegistryClient registry, RetryRecord retry, BondView currentBond)
+            throws IOException {
+        BondView bond = retry.storeIfAbsent("bond", BondView.class, currentBond);
+        String operatorName = bond.operator();
+        if (bond.amount() == 0) {
+            throw RegistryClient.createRefusal(
+                    Outcome.INSUFFICIENT_FUNDS, "nothing was released: the bond of %s is 0".formatted(operatorName));
+        }
+        long height = registry.applyOperation(
+                registry.signOperation(
+                        new Operation.ReleaseBond(bond.operatorKey()), retry.getNonce(), options.readIssuerKey()),
+                outcome -> outcome == Outcome.BOND_FROZEN
+                        ? RegistryClient.createRefusal(
+                                outcome,
+                                "the bond of %s can be released only %s"
+                                        .formatted(operatorName, bond.describeRelease()))
+                        : RegistryClient.describeRefusal(outcome));
+        options.output.printResult(
+                Map.of("height", height, "released_amount", bond.amount(), "payers", bond.payers()),
+                "Released %d from the bond of %s".formatted(bond.amount(), operatorName)
+                        + bond.payers().stream()
+                                .map(payer -> "\n  %d to account %s".formatted(payer.amount(), payer.account()))
+                                .collect(Collectors.joining()));
     }
 
     /** Issues the amount first if {@code issuerKey} is given. */
@@ -135,16 +163,15 @@ public final class BondCommand {
             SigningKey payerKey,
             @Nullable SigningKey issuerKey,
             long nonce) {
-        NetworkId networkId = registry.getNetwork().parameters().networkId();
         PublicKey payer = payerKey.getPublicKey();
         try {
             if (issuerKey != null) {
                 registry.submitOperation(
-                        SignedOperation.sign(networkId, new Operation.Issue(payer, posting.amount()), nonce, issuerKey),
+                        registry.signOperation(new Operation.Issue(payer, posting.amount()), nonce, issuerKey),
                         RegistryClient::describeRefusal);
             }
-            registry.awaitConfirmed(registry.submitOperation(
-                    SignedOperation.sign(networkId, posting, nonce, payerKey),
+            registry.applyOperation(
+                    registry.signOperation(posting, nonce, payerKey),
                     outcome -> outcome == Outcome.INSUFFICIENT_FUNDS
                             ? RegistryClient.createRefusal(
                                     outcome,
@@ -153,7 +180,7 @@ public final class BondCommand {
                                                     payer,
                                                     registry.fetchAccount(payer).getAvailableAmount(),
                                                     posting.amount()))
-                            : RegistryClient.describeRefusal(outcome)));
+                            : RegistryClient.describeRefusal(outcome));
         } catch (CallFailedException exception) {
             if (!exception.getCode().isRetryable()) {
                 throw exception;
@@ -161,8 +188,8 @@ public final class BondCommand {
             throw new CommandException(
                     ExitCode.UNAVAILABLE,
                     "outcome_unknown",
-                    "%s. The bond may be posted; repeat with '--amount %d --nonce %d' to post it exactly once"
-                            .formatted(exception.getMessage(), posting.amount(), nonce));
+                    "%s. The bond may be posted; repeat this command, which posts it once"
+                            .formatted(exception.getMessage()));
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
+import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.Output;
 import org.signonce.cli.common.TextTable;
@@ -118,12 +119,17 @@ public final class ClusterCommand {
             throws IOException, InterruptedException {
         try (LocalCluster cluster = LocalCluster.attach(option.getDirectory())) {
             NodeSpec node = cluster.getDeployment().getNode(name);
+            boolean isRunning = cluster.findProcess(node).isPresent();
+            if (!isRunning && !(wipe && node.host().equals(NodeLayout.LOOPBACK_HOST))) {
+                throw new CommandException(
+                        ExitCode.USAGE, "not_running", "%s is not running on this machine".formatted(name));
+            }
             if (wipe) {
                 cluster.wipeNode(node);
             } else {
                 cluster.killNode(node);
             }
-            output.printResult(Map.of("killed", name, "wiped", wipe), "Killed " + name);
+            output.printResult(Map.of("killed", name, "wiped", wipe), (isRunning ? "Killed " : "Wiped ") + name);
         }
     }
 

@@ -79,15 +79,17 @@ public final class CommitteeCommand {
                     .map(name -> RegistryClient.findOperatorKey(names, name))
                     .toList();
             var committee = new Committee(committeeId, keys, quorum.threshold());
-            long height = registry.applyOperation(
-                    new Operation.RegisterCommittee(committee),
-                    options.readIssuerKey(),
-                    outcome -> outcome == Outcome.INVALID_TERMS
-                            ? describePolicyViolation(registry, committee, names)
-                            : RegistryClient.describeRefusal(outcome));
-            options.output.printResult(
-                    Map.of("height", height, "threshold", quorum.threshold()),
-                    "Registered committee %d, %s".formatted(committeeId, quorum.describeTolerance()));
+            options.runOnce(null, List.of("committee register", committee), retry -> {
+                long height = registry.applyOperation(
+                        registry.signOperation(
+                                new Operation.RegisterCommittee(committee), retry.getNonce(), options.readIssuerKey()),
+                        outcome -> outcome == Outcome.INVALID_TERMS
+                                ? describePolicyViolation(registry, committee, names)
+                                : RegistryClient.describeRefusal(outcome));
+                options.output.printResult(
+                        Map.of("height", height, "threshold", quorum.threshold()),
+                        "Registered committee %d, %s".formatted(committeeId, quorum.describeTolerance()));
+            });
         }
     }
 
@@ -96,9 +98,20 @@ public final class CommitteeCommand {
             description = "Refuse new locks for a committee, as the issuer. Its locks stay spendable.")
     void retireCommittee(
             @Mixin RegistryOptions options,
-            @Parameters(paramLabel = "ID", description = "Committee ID.") int committeeId)
+            @Parameters(paramLabel = "ID", description = "Committee ID.") int committeeId,
+            @Mixin CommitteeGuard guard)
             throws IOException {
-        options.applyOperation(new Operation.RetireCommittee(committeeId), "Retired committee " + committeeId);
+        try (RegistryClient registry = options.connect()) {
+            guard.requireRemainingCommittee(registry, committee -> committee.id() != committeeId);
+            boolean wasRetired =
+                    CommitteeStates.getState(registry.fetchPolicy(), committeeId) == CommitteeState.RETIRED;
+            long height = registry.applyOperation(new Operation.RetireCommittee(committeeId), options.readIssuerKey());
+            options.output.printResult(
+                    Map.of("height", height, "already_retired", wasRetired),
+                    wasRetired
+                            ? "Committee %d was already retired".formatted(committeeId)
+                            : "Retired committee " + committeeId);
+        }
     }
 
     private static CommitteeRow createRow(Committee committee, CommitteeState state, Map<PublicKey, String> names) {

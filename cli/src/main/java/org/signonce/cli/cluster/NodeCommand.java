@@ -1,9 +1,11 @@
 package org.signonce.cli.cluster;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.RetryRecord;
 import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeLayout;
@@ -63,27 +65,38 @@ public final class NodeCommand {
         String operator = options.getOperatorName(deployment);
         try (OperatorAdmin admin = options.connect()) {
             admin.describeOperator();
-            NodeSpec node;
-            if (name != null) {
-                node = deployment.getOperatorNode(operator, name);
-            } else if (host == null) {
-                node = LocalCluster.addNode(deployment, operator);
-            } else {
-                node = NodeLayout.createNextNode(deployment, operator, host, hostOptions.firstPort);
-                new DeploymentGenerator(deployment, hostOptions.exposesMetrics).addNode(node);
-            }
-            admin.addNode(node);
-            boolean startsHere = host == null && node.host().equals(NodeLayout.LOOPBACK_HOST);
-            if (startsHere) {
-                startLocalNode(options, node);
-            }
-            String next = startsHere
-                    ? ""
-                    : "; copy %s to %s and run 'signonce init' and 'signonce start' in it"
-                            .formatted(deployment.getNodeDirectory(node), node.host());
-            options.output.printResult(
-                    Map.of("node", node, "directory", deployment.getNodeDirectory(node)),
-                    "Added " + node.name() + next);
+            RetryRecord.runOnce(
+                    options.getDirectory(), Arrays.asList("node add", operator, host), options.output, retry -> {
+                        String existingName = name != null
+                                ? name
+                                : retry.findValue("node", String.class)
+                                        .filter(added -> deployment.nodes().stream()
+                                                .map(NodeSpec::name)
+                                                .anyMatch(added::equals))
+                                        .orElse(null);
+                        NodeSpec node;
+                        if (existingName != null) {
+                            node = deployment.getOperatorNode(operator, existingName);
+                        } else if (host == null) {
+                            node = LocalCluster.addNode(deployment, operator);
+                        } else {
+                            node = NodeLayout.createNextNode(deployment, operator, host, hostOptions.firstPort);
+                            new DeploymentGenerator(deployment, hostOptions.exposesMetrics).addNode(node);
+                        }
+                        retry.storeIfAbsent("node", String.class, node.name());
+                        admin.addNode(node);
+                        boolean startsHere = host == null && node.host().equals(NodeLayout.LOOPBACK_HOST);
+                        if (startsHere) {
+                            startLocalNode(options, node);
+                        }
+                        String next = startsHere
+                                ? ""
+                                : "; copy %s to %s and run 'signonce init' and 'signonce start' in it"
+                                        .formatted(deployment.getNodeDirectory(node), node.host());
+                        options.output.printResult(
+                                Map.of("node", node, "directory", deployment.getNodeDirectory(node)),
+                                "Added " + node.name() + next);
+                    });
         }
     }
 

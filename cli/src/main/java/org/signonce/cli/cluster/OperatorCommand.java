@@ -83,7 +83,14 @@ public final class OperatorCommand {
             @Parameters(paramLabel = "FILE", description = "The operator's operator.json.") Path file)
             throws IOException {
         OperatorRecord operator = Json.read(file, OperatorRecord.class);
-        options.applyOperation(
-                new Operation.RegisterOperator(operator), "Registered operator " + operator.organization());
+        try (RegistryClient registry = options.connect()) {
+            options.runOnce(null, List.of("operator register", operator), retry -> {
+                long height = registry.applyOperation(
+                        registry.signOperation(
+                                new Operation.RegisterOperator(operator), retry.getNonce(), options.readIssuerKey()),
+                        RegistryClient::describeRefusal);
+                options.output.printResult(Map.of("height", height), "Registered operator " + operator.organization());
+            });
+        }
     }
 }

@@ -2,21 +2,17 @@ package org.signonce.cli.cluster;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Predicate;
 import org.signonce.cli.common.TextTable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code signonce policy}. */
 @Command(name = "policy", description = "Show and change the network's floor on 2k - n and its minimum bond.")
 public final class PolicyCommand {
-    private static final String FORCE_HELP = "Proceed even if no committee could take new locks afterwards.";
-
     private record PolicyView(
             int minQuorumOverlap,
             long minBond,
@@ -39,7 +35,7 @@ public final class PolicyCommand {
             @Mixin RegistryOptions options,
             @Parameters(paramLabel = "OVERLAP", description = "The colluders that a double spend must need.")
                     int quorumOverlap,
-            @Option(names = "--force", description = FORCE_HELP) boolean isForced)
+            @Mixin CommitteeGuard guard)
             throws IOException {
         if (quorumOverlap < 1 || quorumOverlap > Committee.MAX_SIZE) {
             throw new IllegalArgumentException(
@@ -51,9 +47,7 @@ public final class PolicyCommand {
                 throw new IllegalArgumentException("the floor is %d and cannot be lowered to %d"
                         .formatted(policy.minQuorumOverlap(), quorumOverlap));
             }
-            if (!isForced) {
-                requireRemainingCommittee(registry, policy, committee -> committee.getQuorumOverlap() >= quorumOverlap);
-            }
+            guard.requireRemainingCommittee(registry, committee -> committee.getQuorumOverlap() >= quorumOverlap);
             changePolicy(options, registry, new Operation.SetMinQuorumOverlap(quorumOverlap));
         }
     }
@@ -64,39 +58,24 @@ public final class PolicyCommand {
     void setMinBond(
             @Mixin RegistryOptions options,
             @Parameters(paramLabel = "AMOUNT", description = "The minimum bond.") long amount,
-            @Option(names = "--force", description = FORCE_HELP) boolean isForced)
+            @Mixin CommitteeGuard guard)
             throws IOException {
         var operation = new Operation.SetMinBond(amount);
         try (RegistryClient registry = options.connect()) {
             NetworkPolicy policy = registry.fetchActivePolicy();
-            if (!isForced) {
-                requireRemainingCommittee(
-                        registry,
-                        policy,
-                        committee -> committee.operators().stream()
-                                .allMatch(
-                                        key -> registry.fetchBond(key).status().amount() >= amount));
-            }
+            guard.requireRemainingCommittee(
+                    registry,
+                    committee -> amount <= policy.minBond()
+                            || committee.operators().stream()
+                                    .allMatch(key ->
+                                            registry.fetchBond(key).status().amount() >= amount));
             changePolicy(options, registry, operation);
-        }
-    }
-
-    /** Refuses a change that would close the last active committees, after which no wallet could fund or renew a lock. */
-    private static void requireRemainingCommittee(
-            RegistryClient registry, NetworkPolicy policy, Predicate<Committee> meetsNewPolicy) {
-        List<Committee> active = registry.fetchRegistry().committees().stream()
-                .filter(committee -> policy.isOpen(committee.id()))
-                .toList();
-        if (!active.isEmpty() && active.stream().noneMatch(meetsNewPolicy)) {
-            throw new IllegalArgumentException(
-                    "no active committee meets the new policy, so no wallet could create a lock; first register a"
-                            + " committee or post the bonds, or pass --force");
         }
     }
 
     private static void changePolicy(RegistryOptions options, RegistryClient registry, Operation operation)
             throws IOException {
-        registry.applyOperation(operation, options.readIssuerKey(), RegistryClient::describeRefusal);
+        registry.applyOperation(operation, options.readIssuerKey());
         printPolicy(options, registry.fetchPolicy());
     }
 

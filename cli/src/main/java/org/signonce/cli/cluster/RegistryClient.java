@@ -110,16 +110,25 @@ final class RegistryClient implements AutoCloseable {
         return decision.height();
     }
 
-    /** Signs and submits the operation, waits until its batch is confirmed, and returns that batch's height. */
-    long applyOperation(
-            Operation operation, SigningKey signerKey, Function<Outcome, CommandException> describeRefusal) {
-        long height = submitOperation(
-                environment.callOnLoop(() -> client.signOperation(operation, signerKey)), describeRefusal);
+    /** For an operation whose second execution changes nothing. */
+    long applyOperation(Operation operation, SigningKey signerKey) {
+        return applyOperation(
+                environment.callOnLoop(() -> client.signOperation(operation, signerKey)),
+                RegistryClient::describeRefusal);
+    }
+
+    /** Submits the operation, waits until its batch is confirmed, and returns that batch's height. */
+    long applyOperation(SignedOperation operation, Function<Outcome, CommandException> describeRefusal) {
+        long height = submitOperation(operation, describeRefusal);
         awaitConfirmed(height);
         return height;
     }
 
-    void awaitConfirmed(long height) {
+    SignedOperation signOperation(Operation operation, long nonce, SigningKey signerKey) {
+        return SignedOperation.sign(network.parameters().networkId(), operation, nonce, signerKey);
+    }
+
+    private void awaitConfirmed(long height) {
         progress.accept("Waiting for batch %d to be confirmed".formatted(height));
         try (Ledger ledger = Ledger.connect(network)) {
             ledger.awaitConfirmed(

@@ -1,14 +1,15 @@
 package org.signonce.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
 import org.signonce.cli.common.Output;
+import org.signonce.cli.common.RetryRecord;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
-import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.directory.NetworkDirectory;
 import picocli.CommandLine.Mixin;
@@ -41,11 +42,12 @@ final class RegistryOptions {
                 : Deployment.load(cluster.getDirectory()).readIssuerKey();
     }
 
-    /** Signs {@code operation} with the issuer's key, waits until its batch is confirmed, and prints the result. */
-    void applyOperation(Operation operation, String resultText) throws IOException {
-        try (RegistryClient registry = connect()) {
-            long height = registry.applyOperation(operation, readIssuerKey(), RegistryClient::describeRefusal);
-            output.printResult(Map.of("height", height), resultText);
-        }
+    /** Runs {@code action} with a record beside the signer's key file, which by default is the issuer's. */
+    void runOnce(@Nullable Path signerKeyFile, List<?> arguments, RetryRecord.Action<RuntimeException> action)
+            throws IOException {
+        Path keyFile = signerKeyFile != null ? signerKeyFile : issuerKeyFile;
+        Path directory = keyFile != null ? keyFile.toAbsolutePath().resolveSibling(".") : cluster.getDirectory();
+        // A key may be on a read-only volume.
+        RetryRecord.runOnce(Files.isWritable(directory) ? directory : Path.of(".signonce"), arguments, output, action);
     }
 }

@@ -3,10 +3,15 @@ package org.signonce.cli.cluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import org.signonce.cli.common.RetryRecord;
 import org.signonce.cli.common.TextTable;
+import org.signonce.cluster.Deployment;
 import org.signonce.cluster.admin.OperatorAdmin;
 import org.signonce.guarantor.control.admin.OperationStatus;
 import org.signonce.guarantor.control.admin.OperatorStatus;
+import org.signonce.protocol.KeyRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -28,6 +33,10 @@ public final class ShardCommand {
             }
             return Long.parseLong(text, 16);
         }
+    }
+
+    private interface Resize {
+        OperationStatus run(OperatorAdmin admin) throws InterruptedException;
     }
 
     static final class ShardParameter {
@@ -67,17 +76,20 @@ public final class ShardCommand {
                             description = "First key of the upper half. Default: the middle.")
                     long splitKey)
             throws IOException, InterruptedException {
-        try (OperatorAdmin admin = options.connect()) {
-            printOperation(options, admin.splitShard(shard.key, splitKey));
-        }
+        resizeShard(
+                options,
+                "split",
+                shard.key,
+                splitKey,
+                admin -> admin.splitShard(shard.key, splitKey),
+                sizeChange -> sizeChange < 0);
     }
 
     @Command(name = "merge", description = "Merge a shard with the next one.")
     void mergeShards(@Mixin OperatorOptions options, @Mixin ShardParameter shard)
             throws IOException, InterruptedException {
-        try (OperatorAdmin admin = options.connect()) {
-            printOperation(options, admin.mergeShards(shard.key));
-        }
+        resizeShard(
+                options, "merge", shard.key, 0, admin -> admin.mergeShards(shard.key), sizeChange -> sizeChange > 0);
     }
 
     @Command(name = "move", description = "Move a shard to other nodes.")
@@ -113,6 +125,27 @@ public final class ShardCommand {
             throws IOException, InterruptedException {
         try (OperatorAdmin admin = options.connect()) {
             printOperation(options, admin.reopenShard(shard.key, membersAreStopped));
+        }
+    }
+
+    /** A second split or merge would change another boundary, so a resumed command first compares the shard's size. */
+    private static void resizeShard(
+            OperatorOptions options, String kind, long key, long splitKey, Resize resize, LongPredicate isCompleted)
+            throws IOException, InterruptedException {
+        List<?> arguments =
+                List.of(kind, options.getOperatorName(Deployment.load(options.getDirectory())), key, splitKey);
+        try (OperatorAdmin admin = options.connect()) {
+            RetryRecord.runOnce(options.getDirectory(), arguments, options.output, retry -> {
+                KeyRange range = admin.waitUntilIdle(key).range();
+                long size = range.end() - range.start();
+                if (isCompleted.test(size - retry.storeIfAbsent("size", Long.class, size))) {
+                    options.output.printResult(
+                            Map.of("kind", kind, "range", range, "resumed", true),
+                            "The earlier %s has completed; the shard is now %s".formatted(kind, range));
+                } else {
+                    printOperation(options, resize.run(admin));
+                }
+            });
         }
     }
 

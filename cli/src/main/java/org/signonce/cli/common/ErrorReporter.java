@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.signonce.client.wallet.WalletException;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.storage.StorageException;
@@ -61,7 +62,7 @@ public final class ErrorReporter
         return ExitCode.USAGE;
     }
 
-    private static CommandException classifyFailure(Throwable exception) {
+    static CommandException classifyFailure(Throwable exception) {
         Throwable cause = exception.getCause();
         boolean isWrapper = exception instanceof UncheckedIOException
                 || exception instanceof ExecutionException
@@ -82,6 +83,13 @@ public final class ErrorReporter
                         call.getCode().isRetryable() ? ExitCode.UNAVAILABLE : ExitCode.REFUSED,
                         call.getCode().name().toLowerCase(Locale.ROOT),
                         call);
+            case WalletException refusal ->
+                createFailure(
+                        refusal.getCode() == WalletException.Code.NO_COMMITTEE
+                                ? ExitCode.UNAVAILABLE
+                                : ExitCode.REFUSED,
+                        refusal.getCode().name().toLowerCase(Locale.ROOT),
+                        refusal);
             case TimeoutException _ -> createFailure(ExitCode.UNAVAILABLE, "timeout", exception);
             case ConnectException _ -> createFailure(ExitCode.UNAVAILABLE, "unavailable", exception);
             case IOException _, StorageException _ -> createFailure(ExitCode.ERROR, "io_error", exception);

@@ -2,11 +2,14 @@ package org.signonce.cli.wallet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.RetryRecord;
 import org.signonce.client.Ledger;
 import org.signonce.client.Wallet;
-import org.signonce.client.wallet.Balance;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.SigningKey;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,30 +36,39 @@ final class FundCommand extends WalletSubcommand {
     @Override
     void execute() throws IOException {
         try (Wallet wallet = Wallet.open(readNetwork(), directory, CONFIG.withPreferredCommitteeId(committeeId))) {
-            if (issuing || issuerKeyFile != null) {
-                issueFunds(wallet);
-            }
-            long lockAmount = amount != null ? amount : wallet.refresh().account();
-            if (lockAmount == 0 && amount == null) {
-                throw new IllegalArgumentException("the account is empty; on a local cluster use --issue --amount N");
-            }
-            wallet.fund(lockAmount);
-            if (!skipsWait) {
-                output.printProgress("Waiting for the ledger to confirm the lock (one batch every %d s)"
-                        .formatted(Math.ceilDiv(readNetwork().parameters().batchIntervalMillis(), 1000)));
-                wallet.awaitPendingFunds(getConfirmationTimeout());
-            }
-            Balance balance = wallet.getBalance();
-            if (committeeId != null
-                    && balance.locks().stream().noneMatch(lock -> committeeId.equals(lock.committeeId()))) {
-                output.printProgress("Committee %d is unknown, retired or unhealthy, so the lock uses another"
-                        .formatted(committeeId));
-            }
-            printBalance(balance);
+            RetryRecord.runOnce(
+                    directory, Arrays.asList("fund", amount, isIssuing()), output, retry -> fundLock(wallet, retry));
         }
     }
 
-    private void issueFunds(Wallet wallet) throws IOException {
+    private boolean isIssuing() {
+        return issuing || issuerKeyFile != null;
+    }
+
+    private void fundLock(Wallet wallet, RetryRecord retry) throws IOException {
+        if (isIssuing()) {
+            issueFunds(wallet, retry);
+        }
+        long lockAmount = amount != null
+                ? amount
+                : retry.storeIfAbsent("amount", Long.class, wallet.refresh().account());
+        if (lockAmount == 0 && amount == null) {
+            throw new IllegalArgumentException("the account is empty; on a local cluster use --issue --amount N");
+        }
+        Lock lock = wallet.fund(lockAmount, "fund-" + retry.getNonce());
+        if (!skipsWait) {
+            output.printProgress("Waiting for the ledger to confirm the lock (one batch every %d s)"
+                    .formatted(Math.ceilDiv(readNetwork().parameters().batchIntervalMillis(), 1000)));
+            wallet.awaitPendingFunds(getConfirmationTimeout());
+        }
+        if (committeeId != null && committeeId != lock.committeeId()) {
+            output.printProgress(
+                    "Committee %d is unknown, retired or unhealthy, so the lock uses another".formatted(committeeId));
+        }
+        printBalance(wallet.getBalance());
+    }
+
+    private void issueFunds(Wallet wallet, RetryRecord retry) throws IOException {
         if (amount == null) {
             throw new IllegalArgumentException("--issue and --issuer-key need --amount");
         }
@@ -64,7 +76,11 @@ final class FundCommand extends WalletSubcommand {
                 ? Wallet.readKey(issuerKeyFile)
                 : loadLocalCluster("use --issuer-key").readIssuerKey();
         try (Ledger ledger = Ledger.connect(readNetwork())) {
-            ledger.apply(new Operation.Issue(wallet.getPublicKey(), amount), issuerKey);
+            ledger.apply(SignedOperation.sign(
+                    readNetwork().parameters().networkId(),
+                    new Operation.Issue(wallet.getPublicKey(), amount),
+                    retry.getNonce(),
+                    issuerKey));
         }
     }
 }

@@ -1,15 +1,15 @@
 package org.signonce.cli.wallet;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Map;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.client.Wallet;
-import org.signonce.client.wallet.Transfer;
-import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.crypto.SigningKey;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
             FundCommand.class,
             PayCommand.class,
             SignCommand.class,
-            WalletCommand.Send.class,
+            SendCommand.class,
+            WalletCommand.ShowKey.class,
             WalletCommand.ShowBalance.class,
             WalletCommand.Synchronize.class,
             WalletCommand.Reclaim.class,
@@ -34,17 +35,16 @@ import picocli.CommandLine.Option;
 public final class WalletCommand {
     @Command(name = "create", description = "Create a wallet with a new key.")
     static final class Create extends WalletSubcommand {
-        private record Created(PublicKey publicKey, String keyFile) {}
+        private record Created(String publicKey, String keyFile) {}
 
         @Mixin
         private final NetworkOptions network = new NetworkOptions();
 
         @Override
         void execute() throws IOException {
-            try (Wallet wallet = createWallet(network, SigningKey.generate(new SecureRandom()), CONFIG)) {
+            try (Wallet wallet = createWallet(network, SigningKey.generate(new SecureRandom()))) {
                 var created = new Created(
-                        wallet.getPublicKey(),
-                        directory.resolve(Wallet.KEY_FILE_NAME).toString());
+                        wallet.getPublicKey().toChecksummedHex(), getKeyFile().toString());
                 output.printResult(
                         created,
                         "Created wallet %s%nBack up %s; it is all that 'wallet restore' needs."
@@ -64,41 +64,22 @@ public final class WalletCommand {
 
         @Override
         void execute() throws IOException {
-            try (Wallet wallet = createWallet(network, Wallet.readKey(keyFile), CONFIG)) {
+            SigningKey key = Wallet.readKey(keyFile);
+            boolean isRepeated = Files.exists(getKeyFile())
+                    && Wallet.readKey(getKeyFile()).getPublicKey().equals(key.getPublicKey())
+                    && readNetwork().parameters().equals(network.readNetwork().parameters());
+            try (Wallet wallet = isRepeated ? openWallet() : createWallet(network, key)) {
                 printBalance(wallet.refresh());
             }
         }
     }
 
-    @Command(name = "send", description = "Pay another wallet. This cannot be reversed.")
-    @SuppressWarnings("NullAway.Init") // picocli injects the required option.
-    static final class Send extends WalletSubcommand {
-        private record Sent(Hash spendId, long amount, PublicKey recipient) {}
-
-        @Option(names = "--to", required = true, paramLabel = "KEY", description = "The recipient's public key.")
-        private String recipientHex;
-
-        @Option(names = "--amount", required = true, paramLabel = "N", description = "The amount.")
-        private long amount;
-
+    @Command(name = "key", description = "Print the wallet's public key with its checksum, for a sender.")
+    static final class ShowKey extends WalletSubcommand {
         @Override
         void execute() {
-            PublicKey recipient = PublicKey.fromHex(recipientHex);
-            try (Wallet wallet = openWallet()) {
-                Transfer transfer = wallet.send(recipient, amount);
-                Hash spendId = transfer.spend().id();
-                if (!transfer.isAccepted()) {
-                    throw new CommandException(
-                            ExitCode.UNAVAILABLE,
-                            "pending",
-                            "spend %s is pending; do not send again, but run 'signonce wallet sync'"
-                                    .formatted(spendId));
-                }
-                output.printResult(
-                        new Sent(spendId, amount, recipient),
-                        "Sent %d in spend %s. The recipient can pay with it once it is confirmed."
-                                .formatted(amount, spendId));
-            }
+            String publicKey = Wallet.readKey(getKeyFile()).getPublicKey().toChecksummedHex();
+            output.printResult(Map.of("public_key", publicKey), publicKey);
         }
     }
 
@@ -144,7 +125,18 @@ public final class WalletCommand {
         @Override
         void execute() {
             try (Wallet wallet = openWallet()) {
-                printBalance(wallet.reclaim());
+                Balance balance = wallet.reclaim();
+                long unqueuedCount = balance.locks().stream()
+                        .filter(lock -> !lock.reclaimQueued())
+                        .count();
+                if (unqueuedCount > 0) {
+                    throw new CommandException(
+                            ExitCode.UNAVAILABLE,
+                            "pending",
+                            "the reclaim of %d of %d locks is not queued; repeat the command once they are confirmed"
+                                    .formatted(unqueuedCount, balance.locks().size()));
+                }
+                printBalance(balance);
             }
         }
     }

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
@@ -17,7 +16,6 @@ import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WaitingRange;
 import org.signonce.client.wallet.WalletConfig;
-import org.signonce.client.wallet.WalletException;
 import org.signonce.cluster.Deployment;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.codec.DecodeException;
@@ -56,11 +54,6 @@ abstract class WalletSubcommand implements Callable<Integer> {
         try {
             execute();
             return ExitCode.OK;
-        } catch (WalletException exception) {
-            throw new CommandException(
-                    exception.getCode() == WalletException.Code.NO_COMMITTEE ? ExitCode.UNAVAILABLE : ExitCode.REFUSED,
-                    exception.getCode().name().toLowerCase(Locale.ROOT),
-                    String.valueOf(exception.getMessage()));
         } catch (DecodeException exception) {
             throw new CommandException(ExitCode.USAGE, "malformed", String.valueOf(exception.getMessage()));
         } catch (StorageException exception) {
@@ -68,15 +61,21 @@ abstract class WalletSubcommand implements Callable<Integer> {
         }
     }
 
-    Wallet createWallet(NetworkOptions networkOptions, SigningKey key, WalletConfig config) throws IOException {
+    /** Writes the key last, so that the command can be repeated after a failed write. */
+    Wallet createWallet(NetworkOptions networkOptions, SigningKey key) throws IOException {
         NetworkDirectory network = networkOptions.readNetwork();
-        Wallet wallet = Wallet.create(network, directory, key, config);
-        Json.write(directory.resolve(NETWORK_FILE), network);
-        Path clusterDirectory = networkOptions.getClusterDirectory();
-        if (clusterDirectory != null) {
-            AtomicFiles.writePublic(directory.resolve(CLUSTER_LINK_FILE), clusterDirectory + "\n");
+        if (!Files.exists(getKeyFile())) {
+            Json.write(directory.resolve(NETWORK_FILE), network);
+            Path clusterDirectory = networkOptions.getClusterDirectory();
+            if (clusterDirectory != null) {
+                AtomicFiles.writePublic(directory.resolve(CLUSTER_LINK_FILE), clusterDirectory + "\n");
+            }
         }
-        return wallet;
+        return Wallet.create(network, directory, key, CONFIG);
+    }
+
+    Path getKeyFile() {
+        return directory.resolve(Wallet.KEY_FILE_NAME);
     }
 
     Wallet openWallet() {

@@ -185,7 +185,7 @@ public final class OperatorAdmin implements AutoCloseable {
     }
 
     /** Waits for the controller's own repairs and moves, which would make it refuse the request. */
-    private Shard waitUntilIdle(long key) throws InterruptedException {
+    public Shard waitUntilIdle(long key) throws InterruptedException {
         OperatorStatus status = waitForStatus(
                 "running reconfigurations",
                 current -> current.operations().stream()

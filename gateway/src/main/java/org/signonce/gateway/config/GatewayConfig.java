@@ -22,7 +22,7 @@ import org.signonce.protocol.Committee;
  * @param extraVotes the number of votes beyond the threshold that such a payment requires
  * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
  * @param maxOutboxBytes the outbox size at which payments are refused
- * @param minQuorumOverlap the acquirer's floor on a committee's 2k - n; the network's floor applies if it is higher
+ * @param minQuorumOverlap the acquirer's floor on a committee's 2k - n
  */
 public record GatewayConfig(
         int maxBatchSize,

@@ -1,0 +1,27 @@
+package org.signonce.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HostListTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.1", "10.0.0.255", "node0", "g0.acme.example", "7seas.example."})
+    void acceptsAddressesAndNames(String host, @TempDir Path directory) throws IOException {
+        assertThat(HostList.read(Files.writeString(directory.resolve("hosts.txt"), host)))
+                .containsExactly(host);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.256", "10.0.0", "1.2.3.4.5", "010.0.0.1", "a..b", "node-", "node0:7100"})
+    void rejectsMalformedHosts(String host, @TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("hosts.txt"), host);
+        assertThatThrownBy(() -> HostList.read(file)).hasMessageContaining("is not a host name or IPv4 address");
+    }
+}
