@@ -13,18 +13,24 @@ import org.signonce.protocol.crypto.PublicKey;
  *
  * @param isSynchronized whether the gateway has been synchronized with this disk, so that the state lacks nothing that it
  *     had stored earlier
+ * @param minQuorumOverlap ignored; the format keeps the field
  */
-record GroupState(int memberIndex, boolean isSynchronized, Registry registry, List<MerchantRecord> merchants)
+record GroupState(
+        int memberIndex,
+        boolean isSynchronized,
+        Registry registry,
+        int minQuorumOverlap,
+        List<MerchantRecord> merchants)
         implements Encodable {
     static final Codec<GroupState> CODEC = Codec.of(GroupState::readFrom);
 
     /** About 4 MB. */
     static final int MAX_MERCHANTS = 120_000;
 
-    private static final int VERSION = 1;
+    /** Every committee meets this floor on 2k - n. */
+    static final int LOWEST_FLOOR = 1;
 
-    /** The format has a field for a floor on 2k - n, which is ignored. Every committee meets this value. */
-    private static final int LOWEST_FLOOR = 1;
+    private static final int VERSION = 1;
 
     /**
      * @param changeCount how often the merchant was seen to register or replace the acquirer's reversal key. It is odd
@@ -43,20 +49,17 @@ record GroupState(int memberIndex, boolean isSynchronized, Registry registry, Li
 
     static GroupState readFrom(ByteReader reader) {
         reader.expectVersion("gateway group state", VERSION);
-        int memberIndex = reader.readBoundedInt("member index", Integer.MAX_VALUE);
-        boolean isSynchronized = reader.readBoolean();
-        Registry registry = Registry.readFrom(reader);
-        int _ = reader.readBoundedInt("quorum overlap", Integer.MAX_VALUE);
         return new GroupState(
-                memberIndex,
-                isSynchronized,
-                registry,
+                reader.readBoundedInt("member index", Integer.MAX_VALUE),
+                reader.readBoolean(),
+                Registry.readFrom(reader),
+                reader.readBoundedInt("quorum overlap", Integer.MAX_VALUE),
                 reader.readList("merchant count", MAX_MERCHANTS, MerchantRecord::readFrom));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeByte(VERSION).writeVarint(memberIndex).writeBoolean(isSynchronized);
-        writer.write(registry).writeVarint(LOWEST_FLOOR).writeList(merchants);
+        writer.write(registry).writeVarint(minQuorumOverlap).writeList(merchants);
     }
 }

@@ -109,7 +109,11 @@ public final class GroupStateSynchronizer {
     private GroupState getState() {
         if (cachedState == null) {
             cachedState = new GroupState(
-                    membership.ownIndex(), isDiskSynchronized, registry.exportRegistry(), merchants.exportRecords());
+                    membership.ownIndex(),
+                    isDiskSynchronized,
+                    registry.exportRegistry(),
+                    GroupState.LOWEST_FLOOR,
+                    merchants.exportRecords());
         }
         return cachedState;
     }
