@@ -5,16 +5,24 @@ import { dirname, join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { decode } from "../src/codec.js";
 import type { PaymentRequest } from "../src/gateway.js";
+import { Network } from "../src/network.js";
 import { paymentCodec, sumAmounts } from "../src/objects.js";
 import { Terminal } from "../src/terminal.js";
 import { Wallet } from "../src/wallet.js";
 import { createDirectory, MockTransport } from "./fixtures.js";
 import { ANCHORS } from "./vectors.js";
-import { createInvoice, createLockStatus, MockNetwork, NETWORK, SUBMIT_PAYMENTS } from "./wallet-fixtures.js";
+import {
+  createInvoice,
+  createLockStatus,
+  MockNetwork,
+  NETWORK,
+  SUBMIT_PAYMENTS,
+  WIDE_NETWORK_FILE,
+} from "./wallet-fixtures.js";
 
 const REVERSE_PAYMENTS = 405;
 
-/** Also sets the clock to the time of the sample, at which its records have not expired. */
+/** Also sets the wall clock and ledger time to the time of the sample, at which its records have not expired. */
 function extractSample(context: TestContext, version: string) {
   const sample = JSON.parse(readFileSync(new URL(`../../test/stored-data/${version}.json`, import.meta.url), "utf8"));
   const directory = createDirectory();
@@ -25,6 +33,10 @@ function extractSample(context: TestContext, version: string) {
   context.mock.timers.enable({ apis: ["Date"], now: sample.timeMillis });
   return {
     directory,
+    network: new Network({
+      ...WIDE_NETWORK_FILE,
+      parameters: { ...WIDE_NETWORK_FILE.parameters, genesis_time_millis: sample.timeMillis },
+    }),
     apiKey: sample.apiKey,
     accepted: decode(paymentCodec, Buffer.from(sample.acceptedPayment, "hex")),
     failed: decode(paymentCodec, Buffer.from(sample.failedPayment, "hex")),
@@ -33,9 +45,9 @@ function extractSample(context: TestContext, version: string) {
 
 for (const version of ["0.1.0", "0.2.0"]) {
   test(`a wallet of ${version} keeps its offset, its invoices and its pending transfer`, async (context) => {
-    const { directory, accepted } = extractSample(context, version);
+    const { directory, network, accepted } = extractSample(context, version);
     const transport = new MockNetwork();
-    const wallet = await Wallet.open(NETWORK, join(directory, "wallet"), { transport });
+    const wallet = await Wallet.open(network, join(directory, "wallet"), { transport });
     context.after(() => wallet.close());
 
     assert.equal(wallet.getBalance().spendable, 9_300n);

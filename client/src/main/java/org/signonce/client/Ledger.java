@@ -186,7 +186,7 @@ public final class Ledger implements AutoCloseable {
     }
 
     private SignedOperation takeUndecidedOrSign(Operation operation, SigningKey signerKey) {
-        for (SignedOperation signed : undecidedOperations) {
+        for (SignedOperation signed : List.copyOf(undecidedOperations)) {
             if (signed.operation().equals(operation)
                     && signed.signer().equals(signerKey.getPublicKey())
                     && undecidedOperations.remove(signed)) {

@@ -123,7 +123,7 @@ public final class AcquirerCommand {
             options.output.printResult(
                     Map.of("reversal_key", newKey, "height", height, "file", keyFile),
                     "The reversal key is now %s. Copy %s to each gateway that runs on another machine."
-                            .formatted(newKey, keyFile));
+                            .formatted(newKey.toChecksummedHex(), keyFile));
         }
     }
 
@@ -152,7 +152,8 @@ public final class AcquirerCommand {
 
     private static void printAcquirer(Output output, AcquirerStatus acquirer) {
         var table = new TextTable("Identity key", Objects.toString(acquirer.identityKey(), "not registered"));
-        table.addRow("Reversal key", acquirer.reversalKey() + (acquirer.isRevoked() ? " (revoked)" : ""));
+        table.addRow(
+                "Reversal key", acquirer.reversalKey().toChecksummedHex() + (acquirer.isRevoked() ? " (revoked)" : ""));
         table.addRow("Merchants", acquirer.merchantCount());
         output.printResult(acquirer, table.toString());
     }

@@ -105,7 +105,7 @@ public final class MerchantCommand {
             requireReversalKey(network, reversalKey);
         }
         PublicKey merchant = MerchantRegistration.register(network.readNetwork(), keyFile, reversalKey);
-        output.printResult(Map.of("merchant", merchant), merchant.toString());
+        output.printResult(Map.of("merchant", merchant), merchant.toChecksummedHex());
     }
 
     @Command(name = "api-key", description = "Issue the API key of a terminal or a merchant. The acquirer runs this.")
