@@ -32,6 +32,7 @@ final class AcceptanceChecker {
             if (history.hasSubmission()) {
                 checkSettledCoins(history);
                 checkFinalReversal(history);
+                checkRetries(history);
                 checkConvictions(history);
             }
         }
@@ -104,6 +105,18 @@ final class AcceptanceChecker {
                     "a submission of spend %s that was sent %d ms after its final reversal was accepted",
                     history.spend.id(),
                     history.lastAcceptedSendTimeMillis - history.finalReversalTimeMillis);
+        }
+    }
+
+    /** A terminal that lost the first answer would take a paid payment as unpaid. */
+    private void checkRetries(SpendEvents history) {
+        if (history.lastRefusedRetryTimeMillis > history.firstAcceptedSendTimeMillis
+                && context.committees().isWithinFaultBound(history.committee)) {
+            findings.addViolation(
+                    Check.ACCEPTED_PAYMENT_REFUSED,
+                    "a retry of spend %s that was sent %d ms after its accepted submission got a final refusal",
+                    history.spend.id(),
+                    history.lastRefusedRetryTimeMillis - history.firstAcceptedSendTimeMillis);
         }
     }
 

@@ -81,6 +81,8 @@ final class BucketHistory {
             case CERTIFICATE -> history.addShownVotes(fields.getLong(), fields.getLong());
             case SPEND_RECEIPT -> addReceipt(history, fields);
             case SUBMISSION -> addSubmission(history, fields.getLong(), fields.get() == 1);
+            case REFUSED_RETRY ->
+                history.lastRefusedRetryTimeMillis = Math.max(history.lastRefusedRetryTimeMillis, fields.getLong());
             case FINAL_REVERSAL -> {
                 history.hasReversalReceipt = true;
                 history.finalReversalTimeMillis = Math.min(history.finalReversalTimeMillis, fields.getLong());
@@ -157,6 +159,7 @@ final class BucketHistory {
     private static void addSubmission(SpendEvents history, long sendTimeMillis, boolean accepted) {
         history.firstSendTimeMillis = Math.min(history.firstSendTimeMillis, sendTimeMillis);
         if (accepted) {
+            history.firstAcceptedSendTimeMillis = Math.min(history.firstAcceptedSendTimeMillis, sendTimeMillis);
             history.lastAcceptedSendTimeMillis = Math.max(history.lastAcceptedSendTimeMillis, sendTimeMillis);
         }
     }

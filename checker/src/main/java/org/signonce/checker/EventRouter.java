@@ -88,7 +88,16 @@ final class EventRouter {
 
     private void routeRecord(HistoryReader.Block block, RecordType type, ByteBuffer fields) {
         switch (type) {
-            case TAP, VOTE, PROBE, CERTIFICATE, SPEND_RECEIPT, REVERSAL_RECEIPT, REFUND, SUBMISSION, FINAL_REVERSAL -> {
+            case TAP,
+                    VOTE,
+                    PROBE,
+                    CERTIFICATE,
+                    SPEND_RECEIPT,
+                    REVERSAL_RECEIPT,
+                    REFUND,
+                    SUBMISSION,
+                    FINAL_REVERSAL,
+                    REFUSED_RETRY -> {
                 Bytes32 owner = SpendFields.peekOwner(HistoryReader.readByteString(fields.duplicate()));
                 if (type == RecordType.TAP && isFirstPass) {
                     countTap(fields.duplicate());

@@ -112,6 +112,15 @@ class HistoryCheckerAcceptanceTest extends HistoryMutation {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1001, true", "1000, false"})
+    void reportsAFinalRefusalAfterAnAcceptance(long retryTimeMillis, boolean isViolation) throws Exception {
+        history.writer.recordSubmission(paid.bytes(), 1_000, true);
+        history.writer.recordRefusedRetry(paid.bytes(), retryTimeMillis);
+
+        expectViolationIf(isViolation, Check.ACCEPTED_PAYMENT_REFUSED);
+    }
+
     @Test
     void reportsAReversalOfAnotherTapThatTookEffect() throws Exception {
         history.writer.recordInvalidRequest("a reversal of another tap", true);

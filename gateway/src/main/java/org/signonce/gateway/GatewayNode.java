@@ -25,10 +25,8 @@ import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RetryResolver;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
-import org.signonce.gateway.settlement.FinalityTracker;
 import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
-import org.signonce.gateway.settlement.SpendCompleter;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.gateway.TokenAuthority;
@@ -62,6 +60,7 @@ public final class GatewayNode implements Node {
             Outbox certificateOutbox,
             Outbox completionOutbox,
             CertificateStore certificates,
+            RecentSpends recentSpends,
             PaymentService payments,
             ReversalService reversals,
             SettlementService settlements) {}
@@ -110,14 +109,15 @@ public final class GatewayNode implements Node {
         LedgerClient ledger = new LedgerClient(environment, directory, Duration.ZERO);
         Authorizer authorizer = new Authorizer(tokens);
         AdmissionControl admission = new AdmissionControl(environment, config);
-        Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, peers);
-        Outbox completionOutbox = new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, peers);
+        RecentSpends recentSpends =
+                new RecentSpends(environment, networkId, membership, secrets.deriveFingerprintSeed(networkId));
+        Outbox certificateOutbox =
+                new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, peers, recentSpends);
+        Outbox completionOutbox =
+                new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, peers, recentSpends);
         CertificateStore certificates =
-                new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound());
-        FinalityTracker finality = new FinalityTracker(environment);
-        SpendCompleter completer = new SpendCompleter(
-                environment, networkId, receiver, ledger, certificates, completionOutbox, admission, finality);
-        RecentSpends recentSpends = new RecentSpends(environment, membership, secrets.deriveFingerprintSeed(networkId));
+                new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound(), recentSpends);
+
         MerchantRegistry merchants = new MerchantRegistry(
                 environment, directory, ledger, () -> secrets.reversalKey().getPublicKey());
         GroupStateSynchronizer groupState =
@@ -137,23 +137,19 @@ public final class GatewayNode implements Node {
                 new RetryResolver(environment, ledger, recentSpends, certificates::getBacklogAgeMillis));
         ReversalService reversalService = new ReversalService(
                 environment,
-                networkId,
-                authorizer,
-                secrets.reversalKeySource(),
-                ledger,
-                completer,
-                finality,
-                recentSpends,
-                merchants,
-                admission::isCongested);
+                new ReversalService.Dependencies(
+                        networkId,
+                        authorizer,
+                        secrets.reversalKeySource(),
+                        ledger,
+                        receiver,
+                        certificates,
+                        completionOutbox,
+                        admission,
+                        recentSpends,
+                        merchants));
         SettlementService settlements = new SettlementService(
-                environment,
-                networkId,
-                authorizer,
-                secrets.reversalKeySource(),
-                ledger,
-                reversalService,
-                admission::isCongested);
+                environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService);
         components = new Components(
                 receiver,
                 earlyReversals,
@@ -163,6 +159,7 @@ public final class GatewayNode implements Node {
                 certificateOutbox,
                 completionOutbox,
                 certificates,
+                recentSpends,
                 payments,
                 reversalService,
                 settlements);
@@ -173,7 +170,7 @@ public final class GatewayNode implements Node {
         earlyReversals.start(networkId, peers);
         certificateOutbox.start(
                 new CertificateSubmitter(environment, directory, ledger, certificateOutbox, recentSpends));
-        completionOutbox.start(completer);
+        reversalService.start();
         receiver.start();
         directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
         new GatewayRpcServer(environment, config, payments, reversalService, settlements, receiver.getTimeBound())
@@ -268,10 +265,10 @@ public final class GatewayNode implements Node {
     /** Waits for the admitted payments and their receipts. What remains at the deadline is left to the peers. */
     private void awaitDrained(long deadlineMillis, Runnable onStopped) {
         Components running = getComponents();
-        boolean isDrained =
-                running.admission.getInFlightCount() == 0 && running.certificateOutbox.getOwnEntryCount() == 0;
+        boolean isDrained = running.admission.getInFlightCount() == 0 && !running.certificateOutbox.hasOwnEntries();
         if (isDrained || environment.getMonotonicMillis() >= deadlineMillis) {
-            running.certificateOutbox.flushReleases(() -> running.completionOutbox.flushReleases(onStopped));
+            running.certificateOutbox.flushReleases(() ->
+                    running.completionOutbox.flushReleases(() -> running.recentSpends.flushPaymentIds(onStopped)));
         } else {
             environment.schedule(DRAIN_POLL_INTERVAL, () -> awaitDrained(deadlineMillis, onStopped));
         }

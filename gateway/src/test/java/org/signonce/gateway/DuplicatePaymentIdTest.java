@@ -3,9 +3,15 @@ package org.signonce.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -52,6 +58,84 @@ class DuplicatePaymentIdTest {
                 .containsExactlyInAnyOrder(
                         PaymentOutcome.ACCEPTED, PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
+    }
+
+    /** The second spend follows at once, before the background stream can carry the payment ID. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 0", "2, 1"})
+    void peerRefusesASecondSpendRightAfterTheAcceptanceAndAcceptsTheRestOfItsBatch(int firstIndex, int secondIndex) {
+        dropFingerprintStream();
+        assertThat(fixture.submitPayment(firstIndex, fixture.createRequest(first)))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        PaymentOutcome[] outcomes = new PaymentOutcome[3];
+        List<PaymentRequest> requests = Stream.of(payer.signPayment(), second, payer.signPayment())
+                .map(fixture::createRequest)
+                .toList();
+
+        fixture.client.submitPayments(
+                fixture.getGateway(secondIndex), requests, (index, outcome) -> outcomes[index] = outcome);
+        fixture.runBatches(3);
+
+        assertThat(outcomes)
+                .containsExactly(
+                        PaymentOutcome.ACCEPTED,
+                        PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID),
+                        PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(secondIndex, fixture.createRequest(first)))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(3 * PRICE);
+    }
+
+    @Test
+    void atMostOneOfConcurrentSpendsAtAllGatewaysIsAccepted() {
+        dropFingerprintStream();
+        int acceptedCount = 0;
+        for (int delayMicros = 0; delayMicros < 20_000; delayMicros += 500) {
+            Payment invoice = payer.signPayment();
+            List<PaymentOutcome> outcomes = new ArrayList<>();
+            for (int index = 0; index < 3; index++) {
+                fixture.client.submitPayments(
+                        fixture.getGateway(index),
+                        List.of(fixture.createRequest(payer.signAgain(invoice))),
+                        (_, outcome) -> outcomes.add(outcome));
+                fixture.simulation.runFor(Duration.ofNanos(1_000L * delayMicros));
+            }
+            fixture.runBatches(1);
+
+            assertThat(outcomes)
+                    .hasSize(3)
+                    .filteredOn(PaymentOutcome::isAccepted)
+                    .hasSizeLessThan(2);
+            acceptedCount += Collections.frequency(outcomes, PaymentOutcome.ACCEPTED);
+        }
+        assertThat(acceptedCount).isPositive();
+    }
+
+    /** The ledger is down, so the discarded certificate is still in the log at the restart. */
+    @Test
+    void refusalOutlastsAPowerLossOfTheWholeGroup() {
+        dropFingerprintStream();
+        fixture.stopLedger();
+        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(2, fixture.createRequest(second)).refusal())
+                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        fixture.runBatches(1);
+
+        IntStream.range(0, 3).forEach(index -> fixture.restartGateway(index, false));
+        fixture.startLedger();
+        fixture.awaitReady();
+
+        assertThat(fixture.submitPayment(second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        fixture.runBatches(5);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(2 * PRICE);
+    }
+
+    private void dropFingerprintStream() {
+        fixture.simulation
+                .getNetwork()
+                .dropMessages(message -> message.request().method().name().equals("gateway.share_fingerprints"));
     }
 
     @Test

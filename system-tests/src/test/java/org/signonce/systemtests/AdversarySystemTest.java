@@ -87,6 +87,8 @@ class AdversarySystemTest {
         assertThat(getCounter(report, "misnamed_reversals.http_unnamed.status_409"))
                 .isPositive();
         assertThat(getCounter(report, "resubmissions.gateway.reversed")).isPositive();
+        assertThat(getCounter(report, "resubmissions.reused_payment_id.wrong_payment_id"))
+                .isPositive();
     }
 
     /** All payments are sent together, because the first one that a gateway sees convicts the equivocator. */

@@ -78,6 +78,11 @@ public final class HistoryWriter implements AutoCloseable {
         beginRecord(RecordType.SUBMISSION, 9, spend).putLong(sendTimeMillis).put((byte) (accepted ? 1 : 0));
     }
 
+    /** Records a gateway's final refusal of a repeated submission, received before any reversal was sent. */
+    public synchronized void recordRefusedRetry(byte[] spend, long sendTimeMillis) {
+        beginRecord(RecordType.REFUSED_RETRY, 8, spend).putLong(sendTimeMillis);
+    }
+
     /** Records a gateway's answer that a reversal is final, which no later submission may contradict. */
     public synchronized void recordFinalReversal(byte[] spend, long timeMillis) {
         beginRecord(RecordType.FINAL_REVERSAL, 8, spend).putLong(timeMillis);

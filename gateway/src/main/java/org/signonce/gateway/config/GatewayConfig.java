@@ -21,7 +21,7 @@ import org.signonce.protocol.Committee;
  * @param extraVoteAmount the amount from which {@code extraVotes} applies
  * @param extraVotes the number of votes beyond the threshold that such a payment requires
  * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
- * @param maxOutboxBytes the outbox size at which payments are refused
+ * @param maxOutboxBytes the outbox size at which payments are refused, if the disk is not full before
  * @param minQuorumOverlap the acquirer's floor on a committee's 2k - n
  */
 public record GatewayConfig(
@@ -40,7 +40,7 @@ public record GatewayConfig(
         long maxOutboxBytes,
         int minQuorumOverlap) {
     public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 16L << 30, 1);
+            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 1L << 50, 1);
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);

@@ -26,7 +26,14 @@ record FingerprintMessage(int memberIndex, long incarnation, List<long[]> pages)
                 reader.readList("table count", MAX_TABLES, FingerprintMessage::readPage));
     }
 
-    private static long[] readPage(ByteReader reader) {
+    static void writePage(ByteWriter writer, long[] page) {
+        writer.writeVarint(page.length / 2);
+        for (long word : page) {
+            writer.writeLong(word);
+        }
+    }
+
+    static long[] readPage(ByteReader reader) {
         long[] page = new long[2 * reader.readBoundedInt("entry count", MAX_PAGE_ENTRIES)];
         Arrays.setAll(page, _ -> reader.readLong());
         return page;
@@ -37,9 +44,6 @@ record FingerprintMessage(int memberIndex, long incarnation, List<long[]> pages)
         writer.writeByte(VERSION)
                 .writeVarint(memberIndex)
                 .writeLong(incarnation)
-                .writeList(pages, (output, page) -> {
-                    output.writeVarint(page.length / 2);
-                    Arrays.stream(page).forEach(output::writeLong);
-                });
+                .writeList(pages, FingerprintMessage::writePage);
     }
 }

@@ -62,10 +62,7 @@ final class FingerprintReplicator {
 
     private void handleMessage(FingerprintMessage message) {
         for (int table = 0; table < Math.min(tables.size(), message.pages().size()); table++) {
-            long[] page = message.pages().get(table);
-            for (int index = 0; index < page.length; index += 2) {
-                tables.get(table).putIfAbsent(page[index], page[index + 1], false);
-            }
+            tables.get(table).addPage(message.pages().get(table));
         }
         int member = message.memberIndex();
         if (streamsByMember.containsKey(member)

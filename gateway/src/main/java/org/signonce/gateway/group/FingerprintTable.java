@@ -125,6 +125,17 @@ final class FingerprintTable {
         return value;
     }
 
+    /** Adds entries that are not local. */
+    void addPage(long[] keysAndValues) {
+        for (int index = 0; index < keysAndValues.length; index += 2) {
+            putIfAbsent(keysAndValues[index], keysAndValues[index + 1], false);
+        }
+    }
+
+    int getGenerationCapacity() {
+        return generationCapacity;
+    }
+
     long getEndSequence() {
         return newer.firstSequence + newer.size;
     }

@@ -3,15 +3,20 @@ package org.signonce.gateway.group;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 
 /**
  * What the gateways of a group have recently done with spends: the payment IDs that they charged, the reversals that they
  * submitted and the claims that they saw. It holds 64-bit fingerprints in memory, which reach the peers within about
- * 100 ms and which a restarted gateway gets back from them. See journal/duplicate-payment-ids.md.
+ * 100 ms and which a restarted gateway gets back from them.
+ *
+ * <p>Each gateway assigns a payment ID to one spend, and an acceptance needs the assignment on two: its claim travels with
+ * the outbox record. So two spends of one payment ID cannot both be accepted in a group of three. See journal/duplicate-payment-ids.md.
  */
 public final class RecentSpends {
     /** Twice this many take 24 MB. */
@@ -31,17 +36,24 @@ public final class RecentSpends {
     private final FingerprintTable spendsByPaymentId = new FingerprintTable(MIN_PAYMENT_IDS);
     private final FingerprintTable events = new FingerprintTable(MIN_EVENTS);
     private final FingerprintReplicator replicator;
+    private final FingerprintLog paymentIdLog;
 
     /** {@code seed} is secret and equal in the group, so that no client can choose colliding fingerprints. */
-    public RecentSpends(Environment environment, GroupMembership membership, long seed) {
+    public RecentSpends(Environment environment, NetworkId networkId, GroupMembership membership, long seed) {
         this.environment = environment;
         this.membership = membership;
         this.seed = seed;
+        this.paymentIdLog = new FingerprintLog(environment, networkId, "payment-ids", spendsByPaymentId);
         this.replicator = new FingerprintReplicator(environment, membership, List.of(spendsByPaymentId, events));
     }
 
     public void start() {
         replicator.start();
+        paymentIdLog.writePeriodically();
+    }
+
+    public void flushPaymentIds(Runnable onDurable) {
+        paymentIdLog.flushEntries(onDurable);
     }
 
     /** Returns whether another spend to the same payee has been charged for the payment ID of {@code spend}. */
@@ -55,10 +67,42 @@ public final class RecentSpends {
         return spendsByPaymentId.get(computePaymentKey(spend)) == computeSpendValue(spend);
     }
 
-    /** Assigns its payment ID to {@code spend}, and returns false if another spend has it. */
-    public boolean tryTakePaymentId(Spend spend) {
-        long value = computeSpendValue(spend);
-        return spendsByPaymentId.putIfAbsent(computePaymentKey(spend), value, true) == value;
+    public PaymentIdClaims createClaims(List<Spend> spends) {
+        long[] keysAndValues = new long[2 * spends.size()];
+        for (int index = 0; index < spends.size(); index++) {
+            keysAndValues[2 * index] = computePaymentKey(spends.get(index));
+            keysAndValues[2 * index + 1] = computeSpendValue(spends.get(index));
+        }
+        return new PaymentIdClaims(keysAndValues);
+    }
+
+    /**
+     * Assigns each free payment ID of {@code claims}, and returns the existing assignments that contradict the others.
+     *
+     * @param isLocal false for claims that a peer has sent
+     */
+    public PaymentIdClaims assignPaymentIds(PaymentIdClaims claims, boolean isLocal) {
+        long[] claimed = claims.keysAndValues();
+        LongStream.Builder conflicts = LongStream.builder();
+        for (int index = 0; index < claimed.length; index += 2) {
+            long assignedSpend = spendsByPaymentId.putIfAbsent(claimed[index], claimed[index + 1], isLocal);
+            if (assignedSpend != claimed[index + 1]) {
+                conflicts.add(claimed[index]).add(assignedSpend);
+            }
+        }
+        return new PaymentIdClaims(conflicts.build().toArray());
+    }
+
+    /** Returns whether {@code assignments} gives the payment ID of {@code spend} to another spend. */
+    public boolean isContradicted(Spend spend, PaymentIdClaims assignments) {
+        long[] assigned = assignments.keysAndValues();
+        long key = computePaymentKey(spend);
+        for (int index = 0; index < assigned.length; index += 2) {
+            if (assigned[index] == key) {
+                return assigned[index + 1] != computeSpendValue(spend);
+            }
+        }
+        return false;
     }
 
     public void addReversals(List<Spend> spends) {

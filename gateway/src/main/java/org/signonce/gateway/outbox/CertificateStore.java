@@ -5,11 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.LedgerTimeBound;
+import org.signonce.gateway.group.PaymentIdClaims;
+import org.signonce.gateway.group.RecentSpends;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Spend;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 
@@ -19,21 +24,32 @@ public final class CertificateStore {
     private final NetworkDirectory directory;
     private final Outbox outbox;
     private final LedgerTimeBound timeBound;
+    private final RecentSpends recentSpends;
 
     public CertificateStore(
-            Environment environment, NetworkDirectory directory, Outbox outbox, LedgerTimeBound timeBound) {
+            Environment environment,
+            NetworkDirectory directory,
+            Outbox outbox,
+            LedgerTimeBound timeBound,
+            RecentSpends recentSpends) {
         this.environment = environment;
         this.directory = directory;
         this.outbox = outbox;
         this.timeBound = timeBound;
+        this.recentSpends = recentSpends;
     }
 
     /**
      * Stores the certificates of {@code requests}. For each bundle, {@code callback}
      * receives its requests and whether it became durable on two gateways.
+     *
+     * @param claimsPaymentId selects the requests that need their payment ID on those two gateways. If another spend has
+     *     it, the certificate is discarded and reported as not durable.
      */
     public <T extends CertificateRequest> void storeCertificates(
-            List<CollectionResult.Certified<T>> requests, BiConsumer<List<T>, Boolean> callback) {
+            List<CollectionResult.Certified<T>> requests,
+            Predicate<T> claimsPaymentId,
+            BiConsumer<List<T>, Boolean> callback) {
         Map<Integer, List<CollectionResult.Certified<T>>> requestsByPartition = new TreeMap<>();
         for (CollectionResult.Certified<T> request : requests) {
             int partition = directory.getLedgerPartitionIndex(
@@ -42,19 +58,49 @@ public final class CertificateStore {
                     .computeIfAbsent(partition, _ -> new ArrayList<>())
                     .add(request);
         }
-        requestsByPartition.forEach((partition, results) -> {
-            List<T> bundled = new ArrayList<>(results.size());
-            List<Certificate> certificates = new ArrayList<>(results.size());
-            for (CollectionResult.Certified<T> result : results) {
-                bundled.add(result.request());
-                certificates.add(result.certificate());
+        requestsByPartition.forEach((partition, results) -> storeBundle(partition, results, claimsPaymentId, callback));
+    }
+
+    private <T extends CertificateRequest> void storeBundle(
+            int partition,
+            List<CollectionResult.Certified<T>> results,
+            Predicate<T> claimsPaymentId,
+            BiConsumer<List<T>, Boolean> callback) {
+        List<T> bundled = new ArrayList<>(results.size());
+        List<Certificate> certificates = new ArrayList<>(results.size());
+        List<Spend> claimingSpends = new ArrayList<>(results.size());
+        for (CollectionResult.Certified<T> result : results) {
+            bundled.add(result.request());
+            certificates.add(result.certificate());
+            if (claimsPaymentId.test(result.request())) {
+                claimingSpends.add(result.certificate().spend());
             }
-            environment.offloadIfLarge(
-                    certificates.size(),
-                    () -> new CertificateBundle(certificates).encode(),
-                    bundle -> outbox.append(
-                            partition, getTimeBoundMillis(), bundle, isDurable -> callback.accept(bundled, isDurable)));
-        });
+        }
+        PaymentIdClaims claims = recentSpends.createClaims(claimingSpends);
+        Consumer<WriteResult> onWritten = written -> {
+            if (written.conflicts().isEmpty()) {
+                callback.accept(bundled, written.isDurable());
+                return;
+            }
+            List<T> duplicates = new ArrayList<>();
+            List<CollectionResult.Certified<T>> remaining = new ArrayList<>();
+            for (CollectionResult.Certified<T> result : results) {
+                if (claimsPaymentId.test(result.request())
+                        && recentSpends.isContradicted(result.certificate().spend(), written.conflicts())) {
+                    duplicates.add(result.request());
+                } else {
+                    remaining.add(result);
+                }
+            }
+            callback.accept(duplicates, false);
+            if (!remaining.isEmpty()) {
+                storeBundle(partition, remaining, claimsPaymentId, callback);
+            }
+        };
+        environment.offloadIfLarge(
+                certificates.size(),
+                () -> new CertificateBundle(certificates).encode(),
+                bundle -> outbox.append(partition, getTimeBoundMillis(), bundle, claims, onWritten));
     }
 
     public boolean isWritable() {

@@ -1,5 +1,6 @@
 package org.signonce.gateway.outbox;
 
+import java.util.Collections;
 import java.util.List;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -10,7 +11,7 @@ import org.signonce.protocol.codec.Encodable;
  * only delays a release.
  *
  * @param isStalled whether the sender cannot process its records, so that the peer should try
- * @param sequenceLimit every record below this sequence is finished unless {@code liveSequences} lists it
+ * @param sequenceLimit every record below this sequence is finished unless {@code liveSequences}, which is sorted, lists it
  */
 record Heartbeat(long incarnation, boolean isStalled, long sequenceLimit, List<Long> liveSequences)
         implements Encodable {
@@ -22,6 +23,10 @@ record Heartbeat(long incarnation, boolean isStalled, long sequenceLimit, List<L
                 reader.readBoolean(),
                 reader.readVarint(),
                 reader.readList("live sequence count", MAX_LIVE_SEQUENCES, ByteReader::readVarint));
+    }
+
+    boolean isFinished(long sequence) {
+        return sequence < sequenceLimit && Collections.binarySearch(liveSequences, sequence) < 0;
     }
 
     @Override

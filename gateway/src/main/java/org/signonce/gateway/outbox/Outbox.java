@@ -2,18 +2,22 @@ package org.signonce.gateway.outbox;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.group.PaymentIdClaims;
+import org.signonce.gateway.group.RecentSpends;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
@@ -27,15 +31,22 @@ public final class Outbox {
     private final Environment environment;
     private final OutboxKind kind;
     private final OutboxStore store;
+    private final OutboxCapacity capacity;
+    private final OutboxReplica replica;
     private final OutboxReplicator replicator;
+    private final RecentSpends recentSpends;
     private final long takeoverDelayMillis;
     private final long incarnation;
-    private final LinkedHashSet<OutboxEntry> ownEntries = new LinkedHashSet<>();
+
     private final List<Endpoint> peers;
     private @Nullable Processor processor;
     private @Nullable OutboxRebuilder rebuilder;
     private long nextSequence;
     private long lastTickMillis;
+    private long ownSpilledCount;
+
+    /** No spilled record of this process has a lower sequence. */
+    private long minSpilledSequence;
 
     /** Does the work that records describe. */
     public interface Processor {
@@ -48,15 +59,44 @@ public final class Outbox {
 
     /** Opens the outbox's log. {@code peers} are the other members of the group, in order of preference. */
     public Outbox(
-            Environment environment, NetworkId networkId, GatewayConfig config, OutboxKind kind, List<Endpoint> peers) {
+            Environment environment,
+            NetworkId networkId,
+            GatewayConfig config,
+            OutboxKind kind,
+            List<Endpoint> peers,
+            RecentSpends recentSpends) {
+        this(environment, networkId, config, kind, peers, recentSpends, kind.getIndexCapacity());
+    }
+
+    Outbox(
+            Environment environment,
+            NetworkId networkId,
+            GatewayConfig config,
+            OutboxKind kind,
+            List<Endpoint> peers,
+            RecentSpends recentSpends,
+            int indexCapacity) {
+        this.recentSpends = recentSpends;
         this.environment = environment;
         this.kind = kind;
         this.peers = peers;
         RecordLog log = environment.getStorage().openLog(kind.getLogName());
-        this.store = new OutboxStore(environment, networkId, log, config.maxOutboxBytes());
+        this.store = new OutboxStore(environment, networkId, log, indexCapacity, this::handleIndexedEntry);
+        this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes());
         this.replicator = new OutboxReplicator(environment, kind, peers);
         this.takeoverDelayMillis = config.takeoverDelayMillis();
         this.incarnation = environment.getRandom().nextLong();
+        Counter takeovers = environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_gateway_outbox_takeovers_total",
+                        "Outbox entries of a peer or an earlier process that this process took over.",
+                        "outbox",
+                        kind.getLogName());
+        this.replica = new OutboxReplica(environment, store, takeoverDelayMillis, entry -> {
+            takeovers.increment();
+            getProcessor().processEntry(entry);
+        });
     }
 
     public static void initialize(Storage storage, OutboxKind kind) {
@@ -67,40 +107,65 @@ public final class Outbox {
     /** Recovers the log, copies what it lacks from the peers, serves the peers and starts the heartbeats. */
     public void start(Processor entryProcessor) {
         processor = entryProcessor;
-        Counter takeovers = environment
-                .getMetrics()
-                .getCounter(
-                        "signonce_gateway_outbox_takeovers_total",
-                        "Outbox entries of a peer or an earlier process that this process took over.",
-                        "outbox",
-                        kind.getLogName());
-        OutboxReplica replica = new OutboxReplica(environment, store, takeoverDelayMillis, entry -> {
-            takeovers.increment();
-            entryProcessor.processEntry(entry);
-        });
-        store.recoverEntries().forEach(replica::holdEntry);
+        store.recoverEntries();
+        replica.resetContactTimes();
         Network network = environment.getNetwork();
-        network.register(kind.createReplicateMethod(), (_, record, reply) -> replica.handleRecord(record, reply));
-        network.register(kind.createHeartbeatMethod(), (_, beat, reply) -> replica.handleHeartbeat(beat, reply));
-        rebuilder = new OutboxRebuilder(environment, kind, store, peers, replica::holdEntry);
+        network.register(
+                kind.createReplicateMethod(), (_, record, responder) -> storeCopy(record, responder, Empty.INSTANCE));
+        if (kind == OutboxKind.CERTIFICATES) {
+            network.register(
+                    ClaimingRecord.REPLICATE, (_, request, responder) -> handleClaimingRecord(request, responder));
+        }
+        network.register(
+                kind.createHeartbeatMethod(), (_, heartbeat, responder) -> handleHeartbeat(heartbeat, responder));
+        rebuilder = new OutboxRebuilder(environment, kind, store, capacity, peers, incarnation);
         rebuilder.start();
-        registerGauge("entries", "Unfinished outbox entries, with copies held for peers.", store::getEntryCount);
+        registerGauge("entries", "Unfinished outbox entries, with copies held for peers.", store::getRecordCount);
         registerGauge("bytes", "Log bytes from the oldest unfinished entry on.", store::getRetainedBytes);
         registerGauge("reachable_peers", "Peers that can store a copy.", replicator::countReachablePeers);
         lastTickMillis = environment.getMonotonicMillis();
-        runPeriodicTasks(replica);
+        runPeriodicTasks();
     }
 
     /**
-     * Stores a record and passes it to the processor at once. {@code callback} learns whether it became durable on two
-     * gateways; if it did not, the record may still be processed.
+     * Stores a record that the caller itself processes and releases; the caller also bounds their number. {@code callback}
+     * learns, after this call, whether it became durable on two gateways.
      */
-    public void append(int route, long timeBoundMillis, byte[] payload, Consumer<Boolean> callback) {
+    public OutboxEntry appendRetained(int route, byte[] payload, Consumer<Boolean> callback) {
+        OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, route, 0, payload);
+        OutboxEntry entry = store.appendOwn(record, false);
+        store.awaitDurable(
+                replicator.replicate(record, PaymentIdClaims.NONE, result -> callback.accept(result.isDurable())));
+        return entry;
+    }
+
+    /**
+     * Stores a record for the processor, which gets it after the write, durable or not, unless a gateway contradicts {@code
+     * claims}. This gateway assigns the payment IDs last, so that a second spend of an accepted ID changes no assignment.
+     */
+    void append(
+            int route, long timeBoundMillis, byte[] payload, PaymentIdClaims claims, Consumer<WriteResult> callback) {
         OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, route, timeBoundMillis, payload);
-        OutboxEntry entry = store.append(record, OutboxEntry.Origin.CREATED);
-        ownEntries.add(entry);
-        store.awaitDurable(replicator.replicate(record, callback));
-        Objects.requireNonNull(processor).processEntry(entry);
+        OutboxEntry entry = store.appendOwn(record, true);
+        boolean isSpilled = !store.isIndexed(entry);
+        if (isSpilled && ownSpilledCount++ == 0) {
+            minSpilledSequence = record.sequence();
+        }
+        store.awaitDurable(replicator.replicate(record, claims, result -> {
+            recentSpends.assignPaymentIds(result.conflicts(), false);
+            PaymentIdClaims conflicts =
+                    result.conflicts().isEmpty() ? recentSpends.assignPaymentIds(claims, true) : result.conflicts();
+            if (conflicts.isEmpty()) {
+                store.commit(entry);
+                callback.accept(result);
+                if (!isSpilled) {
+                    getProcessor().processEntry(entry);
+                }
+            } else {
+                ownSpilledCount -= store.discard(entry) && isSpilled ? 1 : 0;
+                store.awaitDurable(() -> callback.accept(new WriteResult(false, conflicts)));
+            }
+        }));
     }
 
     /** Passes the payload of an unreleased entry to {@code callback}, possibly inside this call. */
@@ -110,13 +175,13 @@ public final class Outbox {
 
     /** Marks the work of {@code entry} as finished, here and on the peers. */
     public void release(OutboxEntry entry) {
-        ownEntries.remove(entry);
+
         store.release(entry);
     }
 
     /** Returns whether there is capacity for a new record and a peer to store its copy. */
     public boolean isWritable() {
-        return store.hasCapacity() && replicator.isAvailable();
+        return capacity.hasCapacity() && replicator.isAvailable();
     }
 
     /** Returns whether this disk holds its share of the group's records, so that another disk may be replaced. */
@@ -125,16 +190,17 @@ public final class Outbox {
     }
 
     public boolean isHalfFull() {
-        return store.isHalfFull();
+        return capacity.isHalfFull();
     }
 
     public int getEntryCount() {
-        return store.getEntryCount();
+        return Math.clamp(store.getRecordCount(), 0, Integer.MAX_VALUE);
     }
 
-    /** Returns the number of unfinished entries that this process created. */
-    public int getOwnEntryCount() {
-        return ownEntries.size();
+    /** Returns whether a record that this process created is unfinished. */
+    public boolean hasOwnEntries() {
+        return ownSpilledCount > 0
+                || !store.getIndexedIds(incarnation, nextSequence).isEmpty();
     }
 
     /** Returns the age of the oldest unfinished entry, given the current upper bound on ledger time. */
@@ -144,7 +210,7 @@ public final class Outbox {
             return 0;
         }
         long ageMillis = environment.getMonotonicMillis() - oldest.getStoredAtMillis();
-        // Only ledger time measures the part of the age that precedes a restart.
+        // Only ledger time measures the part of the age that precedes a restart or a spill.
         return oldest.origin == OutboxEntry.Origin.RECOVERED
                 ? Math.max(ageMillis, timeBoundMillis - oldest.timeBoundMillis)
                 : ageMillis;
@@ -157,7 +223,51 @@ public final class Outbox {
         store.awaitDurable(onFlushed);
     }
 
-    private void runPeriodicTasks(OutboxReplica replica) {
+    private void handleIndexedEntry(OutboxEntry entry) {
+        if (entry.id.incarnation() == incarnation) {
+            ownSpilledCount--;
+            minSpilledSequence = entry.id.sequence() + 1;
+            getProcessor().processEntry(entry);
+        } else {
+            replica.holdEntry(entry);
+        }
+    }
+
+    private void handleClaimingRecord(ClaimingRecord request, Responder<PaymentIdClaims> responder) {
+        PaymentIdClaims conflicts = recentSpends.assignPaymentIds(request.claims(), false);
+        if (conflicts.isEmpty()) {
+            storeCopy(request.record(), responder, conflicts);
+        } else {
+            responder.respond(conflicts);
+        }
+    }
+
+    private <R> void storeCopy(OutboxRecord record, Responder<R> responder, R acknowledgment) {
+        replica.recordContact(record.incarnation());
+        if (!store.contains(record.getId())) {
+            if (!capacity.hasCapacity()) {
+                responder.fail(ErrorCode.OVERLOADED, "the outbox is full");
+                return;
+            }
+            store.appendCopy(record, OutboxEntry.Origin.REPLICATED);
+        }
+        store.awaitDurable(() -> responder.respond(acknowledgment));
+    }
+
+    private void handleHeartbeat(Heartbeat heartbeat, Responder<Empty> responder) {
+        replica.handleHeartbeat(heartbeat);
+        if (capacity.hasCapacity()) {
+            responder.respond(Empty.INSTANCE);
+        } else {
+            responder.fail(ErrorCode.OVERLOADED, "the outbox is full");
+        }
+    }
+
+    private Processor getProcessor() {
+        return Objects.requireNonNull(processor, "the outbox is not started");
+    }
+
+    private void runPeriodicTasks() {
         long nowMillis = environment.getMonotonicMillis();
         if (nowMillis - lastTickMillis > HEARTBEAT_INTERVAL.toMillis() + takeoverDelayMillis / 2) {
             replica.resetContactTimes();
@@ -166,20 +276,22 @@ public final class Outbox {
         replicator.sendHeartbeat(createHeartbeat());
         replica.takeOverEntries();
         store.writeCheckpoint();
-        environment.schedule(HEARTBEAT_INTERVAL, () -> runPeriodicTasks(replica));
+        store.loadSpilledRecords();
+        capacity.refreshFreeBytes();
+        environment.schedule(HEARTBEAT_INTERVAL, this::runPeriodicTasks);
     }
 
     private Heartbeat createHeartbeat() {
         List<Long> liveSequences = new ArrayList<>();
-        long sequenceLimit = nextSequence;
-        for (OutboxEntry entry : ownEntries) {
+        long sequenceLimit = ownSpilledCount > 0 ? minSpilledSequence : nextSequence;
+        for (RecordId id : store.getIndexedIds(incarnation, sequenceLimit)) {
             if (liveSequences.size() == Heartbeat.MAX_LIVE_SEQUENCES) {
-                sequenceLimit = entry.id.sequence();
+                sequenceLimit = id.sequence();
                 break;
             }
-            liveSequences.add(entry.id.sequence());
+            liveSequences.add(id.sequence());
         }
-        return new Heartbeat(incarnation, Objects.requireNonNull(processor).isStalled(), sequenceLimit, liveSequences);
+        return new Heartbeat(incarnation, getProcessor().isStalled(), sequenceLimit, liveSequences);
     }
 
     private void registerGauge(String suffix, String help, LongSupplier value) {

@@ -1,7 +1,6 @@
 package org.signonce.gateway.outbox;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -9,21 +8,27 @@ import org.signonce.protocol.codec.Encodable;
 /**
  * Answers a {@link OutboxCopyRequest}.
  *
- * @param nextId the start of the next page, or null after the last
+ * @param incarnation identifies the sending process
  * @param isDiskNew whether the sender itself has yet to copy the records of its peers to a new disk
  */
-record OutboxCopyPage(List<OutboxRecord> records, @Nullable RecordId nextId, boolean isDiskNew) implements Encodable {
-    static final int MAX_RECORDS = 1024;
-
+record OutboxCopyPage(
+        List<OutboxRecord> records, long incarnation, long nextPosition, boolean isLast, boolean isDiskNew)
+        implements Encodable {
     static OutboxCopyPage readFrom(ByteReader reader) {
         return new OutboxCopyPage(
-                reader.readList("record count", MAX_RECORDS, OutboxRecord::readFrom),
-                reader.readOptional(RecordId::readFrom),
+                reader.readList("record count", Integer.MAX_VALUE, OutboxRecord::readFrom),
+                reader.readLong(),
+                reader.readVarint(),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeList(records).writeOptional(nextId).writeBoolean(isDiskNew);
+        writer.writeList(records)
+                .writeLong(incarnation)
+                .writeVarint(nextPosition)
+                .writeBoolean(isLast)
+                .writeBoolean(isDiskNew);
     }
 }

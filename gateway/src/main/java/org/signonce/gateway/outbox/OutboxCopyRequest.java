@@ -1,29 +1,29 @@
 package org.signonce.gateway.outbox;
 
-import java.util.List;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 
 /**
- * Asks a peer for the unfinished records that the caller lacks, in order of ID.
+ * Asks a peer for the unfinished records that the caller lacks, in the order of the peer's log.
  *
- * @param startId the first ID of the page
- * @param heldIds the first IDs from {@code startId} on that the caller holds. A full list ends the page.
+ * @param incarnation the peer's process that returned {@code startPosition}; any other starts at its oldest record
+ * @param heldIds some of the IDs that the caller holds
  */
-record OutboxCopyRequest(RecordId startId, List<RecordId> heldIds) implements Encodable {
-    static final int MAX_HELD_IDS = 4096;
-
-    private static final int VERSION = 1;
+record OutboxCopyRequest(long incarnation, long startPosition, RecordIdSet heldIds) implements Encodable {
+    /** Version 1 listed records in order of ID. Each version rejects the other, so no caller takes a copy as complete. */
+    private static final int VERSION = 2;
 
     static OutboxCopyRequest readFrom(ByteReader reader) {
         reader.expectVersion("outbox copy request", VERSION);
-        return new OutboxCopyRequest(
-                RecordId.readFrom(reader), reader.readList("ID count", MAX_HELD_IDS, RecordId::readFrom));
+        return new OutboxCopyRequest(reader.readLong(), reader.readVarint(), RecordIdSet.readFrom(reader));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeByte(VERSION).write(startId).writeList(heldIds);
+        writer.writeByte(VERSION)
+                .writeLong(incarnation)
+                .writeVarint(startPosition)
+                .write(heldIds);
     }
 }

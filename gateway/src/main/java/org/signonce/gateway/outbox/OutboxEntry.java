@@ -20,7 +20,7 @@ public final class OutboxEntry {
         CREATED,
         /** A peer sent it at its creation. */
         REPLICATED,
-        /** It is older than this process, and comes from the log or from a peer. */
+        /** It was read from the log or copied from a peer, so this process does not know its monotonic age. */
         RECOVERED
     }
 

@@ -8,18 +8,25 @@ import org.signonce.protocol.rpc.Method;
 /** The outboxes of a gateway. Each has its own log, so that long-lived work in one does not retain the other's. */
 public enum OutboxKind {
     /** Certificate bundles that await the ledger's receipt. The route is the ledger partition. */
-    CERTIFICATES("certificates", 410, 414),
-    /** Reversed payments that await a quorum. The route is the committee ID. */
-    COMPLETIONS("completions", 412, 415);
+    CERTIFICATES("certificates", 410, 414, 1 << 16),
+    /** Reversed payments that await a quorum. The route is the committee ID. The index holds all that a group admits. */
+    COMPLETIONS("completions", 412, 415, 1 << 20);
 
     private final String logName;
     private final int firstMethodId;
     private final int copyMethodId;
+    private final int indexCapacity;
 
-    OutboxKind(String logName, int firstMethodId, int copyMethodId) {
+    OutboxKind(String logName, int firstMethodId, int copyMethodId, int indexCapacity) {
         this.logName = logName;
         this.firstMethodId = firstMethodId;
         this.copyMethodId = copyMethodId;
+        this.indexCapacity = indexCapacity;
+    }
+
+    /** Returns how many unfinished records are indexed in memory, at about 250 bytes each. */
+    int getIndexCapacity() {
+        return indexCapacity;
     }
 
     String getLogName() {

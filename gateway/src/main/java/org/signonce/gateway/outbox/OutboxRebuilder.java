@@ -1,13 +1,9 @@
 package org.signonce.gateway.outbox;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -21,14 +17,14 @@ import org.signonce.runtime.storage.Storage;
  * so a group holds at most one per member however often they restart. See journal/outbox-rebuild.md.
  */
 final class OutboxRebuilder {
-    private static final int MAX_PAGE_BYTES = 1 << 20;
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-    private static final RecordId FIRST_ID = new RecordId(Long.MIN_VALUE, 0);
 
     private final Environment environment;
     private final OutboxStore store;
-    private final Consumer<OutboxEntry> copyListener;
+    private final OutboxCapacity capacity;
+    private final long incarnation;
     private final Method<OutboxCopyRequest, OutboxCopyPage> copyMethod;
     private final String markerName;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
@@ -46,11 +42,13 @@ final class OutboxRebuilder {
             Environment environment,
             OutboxKind kind,
             OutboxStore store,
+            OutboxCapacity capacity,
             List<Endpoint> peers,
-            Consumer<OutboxEntry> copyListener) {
+            long incarnation) {
         this.environment = environment;
         this.store = store;
-        this.copyListener = copyListener;
+        this.capacity = capacity;
+        this.incarnation = incarnation;
         this.copyMethod = kind.createCopyMethod();
         this.markerName = getMarkerName(kind);
         this.isDiskNew = environment.getStorage().readSnapshot(markerName).isPresent();
@@ -64,7 +62,8 @@ final class OutboxRebuilder {
 
     void start() {
         environment.getNetwork().register(copyMethod, (_, request, responder) -> handleRequest(request, responder));
-        statesByPeer.keySet().forEach(peer -> requestPage(peer, FIRST_ID));
+        OutboxCopyRequest firstRequest = new OutboxCopyRequest(0, 0, store.collectHeldIds());
+        statesByPeer.keySet().forEach(peer -> requestPage(peer, firstRequest));
     }
 
     /**
@@ -80,36 +79,32 @@ final class OutboxRebuilder {
         return kind.getLogName() + "-new-disk";
     }
 
-    private void requestPage(Endpoint peer, RecordId startId) {
-        List<RecordId> heldIds = store.getEntriesFrom(startId).keySet().stream()
-                .limit(OutboxCopyRequest.MAX_HELD_IDS)
-                .toList();
-        environment
-                .getNetwork()
-                .call(peer, copyMethod, new OutboxCopyRequest(startId, heldIds), CALL_TIMEOUT, result -> {
-                    if (result instanceof CallResult.Success<OutboxCopyPage>(OutboxCopyPage page)
-                            && (page.records().isEmpty() || store.hasCapacity())) {
-                        storePage(peer, page);
-                    } else {
-                        statesByPeer.put(peer, PeerState.FAILING);
-                        environment.schedule(RETRY_DELAY, () -> requestPage(peer, startId));
-                    }
-                });
+    private void requestPage(Endpoint peer, OutboxCopyRequest request) {
+        environment.getNetwork().call(peer, copyMethod, request, CALL_TIMEOUT, result -> {
+            if (result instanceof CallResult.Success<OutboxCopyPage>(OutboxCopyPage page)
+                    && (page.records().isEmpty() || capacity.hasCapacity())) {
+                storePage(peer, page, request.heldIds());
+            } else {
+                statesByPeer.put(peer, PeerState.FAILING);
+                environment.schedule(RETRY_DELAY, () -> requestPage(peer, request));
+            }
+        });
     }
 
-    private void storePage(Endpoint peer, OutboxCopyPage page) {
+    private void storePage(Endpoint peer, OutboxCopyPage page, RecordIdSet heldIds) {
         isGroupNew |= page.isDiskNew();
         for (OutboxRecord record : page.records()) {
-            if (!store.contains(record.getId())) {
-                copyListener.accept(store.append(record, OutboxEntry.Origin.RECOVERED));
+            // A record of this process that it no longer holds is finished.
+            if (record.incarnation() != incarnation && !store.contains(record.getId())) {
+                store.appendCopy(record, OutboxEntry.Origin.RECOVERED);
             }
         }
-        RecordId nextId = page.nextId();
-        if (nextId == null) {
+        if (page.isLast()) {
             store.awaitDurable(() -> finishPeer(peer));
         } else {
             statesByPeer.put(peer, PeerState.COPYING);
-            store.awaitDurable(() -> requestPage(peer, nextId));
+            store.awaitDurable(
+                    () -> requestPage(peer, new OutboxCopyRequest(page.incarnation(), page.nextPosition(), heldIds)));
         }
     }
 
@@ -122,26 +117,11 @@ final class OutboxRebuilder {
     }
 
     private void handleRequest(OutboxCopyRequest request, Responder<OutboxCopyPage> responder) {
-        Set<RecordId> heldIds = new HashSet<>(request.heldIds());
-        RecordId lastId = request.heldIds().size() == OutboxCopyRequest.MAX_HELD_IDS
-                ? request.heldIds().getLast()
-                : null;
-        List<OutboxEntry> missing = new ArrayList<>();
-        long pageBytes = 0;
-        RecordId firstOmittedId = null;
-        for (OutboxEntry entry : store.getEntriesFrom(request.startId()).values()) {
-            if (pageBytes >= MAX_PAGE_BYTES
-                    || missing.size() == OutboxCopyPage.MAX_RECORDS
-                    || (lastId != null && entry.id.compareTo(lastId) > 0)) {
-                firstOmittedId = entry.id;
-                break;
-            }
-            if (!heldIds.contains(entry.id)) {
-                missing.add(entry);
-                pageBytes += entry.getPayloadBytes();
-            }
-        }
-        RecordId nextId = firstOmittedId;
-        store.readRecords(missing, records -> responder.respond(new OutboxCopyPage(records, nextId, isDiskNew)));
+        store.readUnfinishedRecords(request.incarnation() == incarnation ? request.startPosition() : 0, page -> {
+            List<OutboxRecord> missing = page.records().stream()
+                    .filter(record -> !request.heldIds().contains(record.getId()))
+                    .toList();
+            responder.respond(new OutboxCopyPage(missing, incarnation, page.nextPosition(), page.isLast(), isDiskNew));
+        });
     }
 }

@@ -1,26 +1,24 @@
 package org.signonce.gateway.outbox;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.signonce.protocol.codec.Empty;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.Responder;
 
 /**
- * Holds the records of other incarnations: those of peers, and this gateway's own from before a restart. It releases a
- * record when its creator reports it finished, and takes it over when the creator is silent or stalled.
+ * Holds the indexed records of other incarnations: those of peers, and this gateway's own from before a restart. It
+ * releases a record when its creator reports it finished, and takes it over when the creator is silent or stalled.
  */
 final class OutboxReplica {
     /** A stalled peer usually means that the ledger is down, so only this many of its records are tried at once. */
     private static final int MAX_PROBING_ENTRIES = 64;
+
+    /** Applies once the peer's records fill the index, where they would delay this gateway's own. */
+    private static final int MAX_PROBING_ENTRIES_WHILE_SPILLING = 1024;
 
     private final Environment environment;
     private final OutboxStore store;
@@ -31,8 +29,12 @@ final class OutboxReplica {
     private static final class Creator {
         final TreeMap<Long, OutboxEntry> entriesBySequence = new TreeMap<>();
         final List<OutboxEntry> probingEntries = new ArrayList<>();
+        Heartbeat heartbeat = new Heartbeat(0, false, 0, List.of());
         long lastContactMillis;
-        boolean isStalled;
+
+        Creator(long nowMillis) {
+            lastContactMillis = nowMillis;
+        }
     }
 
     OutboxReplica(
@@ -47,40 +49,32 @@ final class OutboxReplica {
     }
 
     void holdEntry(OutboxEntry entry) {
-        recordContact(entry.id.incarnation()).entriesBySequence.put(entry.id.sequence(), entry);
-    }
-
-    void handleRecord(OutboxRecord record, Responder<Empty> responder) {
-        recordContact(record.incarnation());
-        if (!store.contains(record.getId())) {
-            if (!store.hasCapacity()) {
-                responder.fail(ErrorCode.OVERLOADED, "the outbox is full");
-                return;
-            }
-            holdEntry(store.append(record, OutboxEntry.Origin.REPLICATED));
+        Creator creator = getCreator(entry.id.incarnation());
+        if (creator.heartbeat.isFinished(entry.id.sequence())) {
+            store.release(entry);
+        } else {
+            creator.entriesBySequence.put(entry.id.sequence(), entry);
         }
-        store.awaitDurable(() -> responder.respond(Empty.INSTANCE));
     }
 
-    void handleHeartbeat(Heartbeat heartbeat, Responder<Empty> responder) {
-        Creator creator = recordContact(heartbeat.incarnation());
-        creator.isStalled = heartbeat.isStalled();
-        Set<Long> liveSequences = new HashSet<>(heartbeat.liveSequences());
+    void recordContact(long incarnation) {
+        getCreator(incarnation).lastContactMillis = environment.getMonotonicMillis();
+    }
+
+    void handleHeartbeat(Heartbeat heartbeat) {
+        recordContact(heartbeat.incarnation());
+        Creator creator = getCreator(heartbeat.incarnation());
+        creator.heartbeat = heartbeat;
         Iterator<OutboxEntry> entries = creator.entriesBySequence
                 .headMap(heartbeat.sequenceLimit())
                 .values()
                 .iterator();
         while (entries.hasNext()) {
             OutboxEntry entry = entries.next();
-            if (!liveSequences.contains(entry.id.sequence())) {
+            if (heartbeat.isFinished(entry.id.sequence())) {
                 entries.remove();
                 store.release(entry);
             }
-        }
-        if (store.hasCapacity()) {
-            responder.respond(Empty.INSTANCE);
-        } else {
-            responder.fail(ErrorCode.OVERLOADED, "the outbox is full");
         }
     }
 
@@ -91,9 +85,13 @@ final class OutboxReplica {
         while (creators.hasNext()) {
             Creator creator = creators.next();
             if (nowMillis - creator.lastContactMillis >= takeoverDelayMillis) {
-                creators.remove();
                 creator.entriesBySequence.values().forEach(takeoverListener);
-            } else if (creator.isStalled) {
+                creator.entriesBySequence.clear();
+                // Its spilled records must not wait for the takeover delay again.
+                if (!store.hasSpilledRecords()) {
+                    creators.remove();
+                }
+            } else if (creator.heartbeat.isStalled()) {
                 takeOverOldestEntries(creator);
             }
         }
@@ -106,16 +104,15 @@ final class OutboxReplica {
 
     private void takeOverOldestEntries(Creator creator) {
         creator.probingEntries.removeIf(entry -> entry.isReleased);
-        while (creator.probingEntries.size() < MAX_PROBING_ENTRIES && !creator.entriesBySequence.isEmpty()) {
+        int maxCount = store.hasSpilledRecords() ? MAX_PROBING_ENTRIES_WHILE_SPILLING : MAX_PROBING_ENTRIES;
+        while (creator.probingEntries.size() < maxCount && !creator.entriesBySequence.isEmpty()) {
             OutboxEntry entry = creator.entriesBySequence.pollFirstEntry().getValue();
             creator.probingEntries.add(entry);
             takeoverListener.accept(entry);
         }
     }
 
-    private Creator recordContact(long incarnation) {
-        Creator creator = creatorsByIncarnation.computeIfAbsent(incarnation, _ -> new Creator());
-        creator.lastContactMillis = environment.getMonotonicMillis();
-        return creator;
+    private Creator getCreator(long incarnation) {
+        return creatorsByIncarnation.computeIfAbsent(incarnation, _ -> new Creator(environment.getMonotonicMillis()));
     }
 }

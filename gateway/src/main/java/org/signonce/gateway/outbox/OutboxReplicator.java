@@ -6,12 +6,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.signonce.gateway.group.PaymentIdClaims;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
@@ -86,15 +87,15 @@ final class OutboxReplicator {
 
     /**
      * Starts replicating {@code record} and returns the task to run when the local copy is durable. {@code callback}
-     * learns once whether enough copies became durable.
+     * learns once whether enough copies became durable, or that a peer contradicts {@code claims}.
      */
-    Runnable replicate(OutboxRecord record, Consumer<Boolean> callback) {
-        Replication replication = new Replication(record, callback);
+    Runnable replicate(OutboxRecord record, PaymentIdClaims claims, Consumer<WriteResult> callback) {
+        Replication replication = new Replication(record, claims, callback);
         replication.start();
         return () -> replication.finishWrite(true);
     }
 
-    private static boolean recordResult(Peer peer, CallResult<Empty> result) {
+    private static boolean recordResult(Peer peer, CallResult<?> result) {
         peer.isReachable = result instanceof CallResult.Success;
         return peer.isReachable;
     }
@@ -113,16 +114,18 @@ final class OutboxReplicator {
 
     /** The copies of one record. */
     private final class Replication {
-        private final EncodedRequest<Empty> request;
-        private final Consumer<Boolean> callback;
+        private final OutboxRecord record;
+        private final PaymentIdClaims claims;
+        private final Consumer<WriteResult> callback;
         private final List<Peer> unaskedPeers = new ArrayList<>(peers);
         private Cancellable hedgeTimer = Cancellable.NONE;
         private int outstandingWriteCount = 1;
         private int copyCount;
         private boolean isDecided;
 
-        Replication(OutboxRecord record, Consumer<Boolean> callback) {
-            this.request = EncodedRequest.of(replicateMethod, record);
+        Replication(OutboxRecord record, PaymentIdClaims claims, Consumer<WriteResult> callback) {
+            this.record = record;
+            this.claims = claims;
             this.callback = callback;
         }
 
@@ -149,9 +152,15 @@ final class OutboxReplicator {
                 sendToUnaskedPeers();
             }
             if (copyCount >= requiredCopyCount || outstandingWriteCount == 0) {
+                decide(new WriteResult(copyCount >= requiredCopyCount, PaymentIdClaims.NONE));
+            }
+        }
+
+        private void decide(WriteResult result) {
+            if (!isDecided) {
                 isDecided = true;
                 hedgeTimer.cancel();
-                callback.accept(copyCount >= requiredCopyCount);
+                callback.accept(result);
             }
         }
 
@@ -162,9 +171,34 @@ final class OutboxReplicator {
         private void send(Peer peer) {
             unaskedPeers.remove(peer);
             outstandingWriteCount++;
+            if (claims.isEmpty()) {
+                sendWithoutClaims(peer);
+                return;
+            }
+            ClaimingRecord request = new ClaimingRecord(record, claims);
+            environment.getNetwork().call(peer.endpoint, ClaimingRecord.REPLICATE, request, CALL_TIMEOUT, result -> {
+                if (result instanceof CallResult.Success<PaymentIdClaims>(PaymentIdClaims conflicts)
+                        && !conflicts.isEmpty()) {
+                    decide(new WriteResult(false, conflicts));
+                } else if (result instanceof CallResult.Failure<?> failure
+                        && failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                    // The check is off until the peer is upgraded. The peer still gets the IDs in the background.
+                    sendWithoutClaims(peer);
+                } else {
+                    finishWrite(recordResult(peer, result));
+                }
+            });
+        }
+
+        private void sendWithoutClaims(Peer peer) {
             environment
                     .getNetwork()
-                    .call(peer.endpoint, request, CALL_TIMEOUT, result -> finishWrite(recordResult(peer, result)));
+                    .call(
+                            peer.endpoint,
+                            replicateMethod,
+                            record,
+                            CALL_TIMEOUT,
+                            result -> finishWrite(recordResult(peer, result)));
         }
     }
 }

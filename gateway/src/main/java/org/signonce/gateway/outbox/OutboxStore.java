@@ -1,10 +1,13 @@
 package org.signonce.gateway.outbox;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
@@ -16,117 +19,145 @@ import org.signonce.runtime.storage.RecordLog;
 /**
  * The log of one outbox, with this gateway's own records and the copies that it holds for peers.
  *
+ * <p>Only the oldest unfinished records are <em>indexed</em> in memory. Later ones are <em>spilled</em>: they are only in
+ * the log, which is scanned for them as the index empties. So the heap does not depend on the backlog.
+ *
  * <p>A release is not logged. A checkpoint names the position of the oldest unfinished record, and recovery treats all
  * records from there on as unfinished, which is safe because processing a record is idempotent.
  */
 final class OutboxStore {
-    private static final int FORMAT_VERSION = 1;
-    private static final int RECORD_TAG = 1;
-    private static final int CHECKPOINT_TAG = 2;
     private static final int RECORD_HEADER_BYTES = 48;
+    private static final int SCAN_BYTES = 1 << 20;
     private static final long MAX_CACHED_BYTES = 32 << 20;
     private static final long MAX_PENDING_BYTES = 64 << 20;
-    /** Bounds the index at about 250 MB. */
-    private static final int MAX_ENTRY_COUNT = 1 << 20;
+
+    /** Beyond this many ranges of IDs a record may be stored twice, and beyond this many discards one may be processed. */
+    private static final int MAX_SPILL_EXCEPTIONS = 1 << 16;
+
+    /** Unfinished records of one scan of the log. */
+    record Page(List<OutboxRecord> records, long nextPosition, boolean isLast) {}
 
     private final Environment environment;
     private final NetworkId networkId;
     private final RecordLog log;
-    private final long maxBytes;
-    private final LinkedHashSet<OutboxEntry> entries = new LinkedHashSet<>();
+    private final int indexCapacity;
+    private final Consumer<OutboxEntry> indexListener;
+    private final TreeMap<Long, OutboxEntry> entriesByPosition = new TreeMap<>();
     private final TreeMap<RecordId, OutboxEntry> entriesById = new TreeMap<>();
-    private int copyReadCount;
+
+    /** Also contains IDs that have been indexed since the spill began. */
+    private final RecordIdSet spilledIds = new RecordIdSet(MAX_SPILL_EXCEPTIONS);
+
+    /** The records from {@code spillPosition} on that are not spilled, because they were indexed at once or discarded. */
+    private final Set<Long> skippedPositions = new HashSet<>();
+
+    /** The spilled records that await {@link #commit} or {@link #discard}. The scan stops before them. */
+    private final Set<Long> undecidedPositions = new HashSet<>();
+
+    /** No spilled record is older than this entry. Null unless a record is spilled. */
+    private @Nullable OutboxEntry spillBoundary;
+
+    private long spillPosition;
+    private long spilledCount;
+    private boolean isLoading;
+    private int scanCount;
     private long cachedBytes;
     private long checkpointPosition;
-    /** The position after the newest record that is not a checkpoint. */
+
+    /** The position after the newest {@link OutboxLogEntry.Addition}. */
     private long recordEndPosition;
 
-    OutboxStore(Environment environment, NetworkId networkId, RecordLog log, long maxBytes) {
+    /** {@code indexListener} receives each entry that enters the index, except through {@link #appendOwn}. */
+    OutboxStore(
+            Environment environment,
+            NetworkId networkId,
+            RecordLog log,
+            int indexCapacity,
+            Consumer<OutboxEntry> indexListener) {
         this.environment = environment;
         this.networkId = networkId;
         this.log = log;
-        this.maxBytes = maxBytes;
+        this.indexCapacity = indexCapacity;
+        this.indexListener = indexListener;
     }
 
-    /** Replays the log and returns the unfinished entries, oldest first. */
-    List<OutboxEntry> recoverEntries() {
-        long nowMillis = environment.getMonotonicMillis();
+    /** Replays the log twice, because checkpoints and discards follow the records that they name. */
+    void recoverEntries() {
+        TreeSet<Long> discardedPositions = new TreeSet<>();
+        checkpointPosition = log.getStartPosition();
         log.replay(log.getStartPosition(), logged -> {
-            ByteReader reader = new ByteReader(networkId, logged.payload());
-            if (readTag(reader) == RECORD_TAG) {
-                addEntry(new OutboxEntry(
-                        logged.position(), OutboxRecord.readFrom(reader), nowMillis, OutboxEntry.Origin.RECOVERED));
+            switch (decodeEntry(logged.payload())) {
+                case OutboxLogEntry.Addition _ -> {}
+                case OutboxLogEntry.Discard(long position) -> discardedPositions.add(position);
+                case OutboxLogEntry.Checkpoint(long position) ->
+                    checkpointPosition = Math.max(checkpointPosition, position);
+            }
+            if (discardedPositions.size() > MAX_SPILL_EXCEPTIONS) {
+                discardedPositions.removeFirst();
+            }
+        });
+        recordEndPosition = checkpointPosition;
+        log.replay(checkpointPosition, logged -> {
+            if (decodeEntry(logged.payload()) instanceof OutboxLogEntry.Addition(OutboxRecord record)) {
                 recordEndPosition = logged.getNextPosition();
-            } else {
-                checkpointPosition = reader.readVarint();
-                while (!entries.isEmpty() && entries.getFirst().position < checkpointPosition) {
-                    release(entries.getFirst());
+                // The log holds a record twice if it arrived again after its release.
+                if (discardedPositions.contains(logged.position()) || contains(record.getId())) {
+                    skipPosition(logged.position());
+                } else {
+                    addCopy(createEntry(logged.position(), record, OutboxEntry.Origin.RECOVERED));
                 }
             }
         });
-        recordEndPosition = Math.max(recordEndPosition, checkpointPosition);
         log.deleteBefore(checkpointPosition);
-        return List.copyOf(entries);
     }
 
-    OutboxEntry append(OutboxRecord record, OutboxEntry.Origin origin) {
-        ByteWriter writer = new ByteWriter(record.payload().length + RECORD_HEADER_BYTES);
-        long position = log.append(writer.writeByte(FORMAT_VERSION)
-                .writeByte(RECORD_TAG)
-                .write(record)
-                .toByteArray());
-        recordEndPosition = log.getEndPosition();
-        OutboxEntry entry = new OutboxEntry(position, record, environment.getMonotonicMillis(), origin);
-        addEntry(entry);
-        if (origin == OutboxEntry.Origin.CREATED && cachedBytes + record.payload().length <= MAX_CACHED_BYTES) {
+    /** Appends a record of another process, whose ID this store does not contain. */
+    void appendCopy(OutboxRecord record, OutboxEntry.Origin origin) {
+        addCopy(appendRecord(record, origin));
+    }
+
+    /** Appends a new record of this process. If it {@code maySpill}, the caller must commit or discard the entry. */
+    OutboxEntry appendOwn(OutboxRecord record, boolean maySpill) {
+        OutboxEntry entry = appendRecord(record, OutboxEntry.Origin.CREATED);
+        if (maySpill && getRecordCount() >= indexCapacity) {
+            spillEntry(entry);
+            undecidedPositions.add(entry.position);
+            return entry;
+        }
+        indexEntry(entry);
+        skipPosition(entry.position);
+        if (cachedBytes + record.payload().length <= MAX_CACHED_BYTES) {
             entry.cachedPayload = record.payload();
             cachedBytes += record.payload().length;
         }
         return entry;
     }
 
-    void awaitDurable(Runnable onDurable) {
-        log.awaitDurable(onDurable);
+    boolean isIndexed(OutboxEntry entry) {
+        return entriesByPosition.containsKey(entry.position);
     }
 
-    /** Passes the payload to {@code callback}, inside this call if it is cached. */
-    void readPayload(OutboxEntry entry, Consumer<byte[]> callback) {
-        if (entry.cachedPayload != null) {
-            callback.accept(entry.cachedPayload);
-            return;
+    /** Allows the scan to index {@code entry}, if it is spilled. */
+    void commit(OutboxEntry entry) {
+        undecidedPositions.remove(entry.position);
+    }
+
+    /** Removes an unprocessed entry, also from later recoveries. Returns false if it stays spilled instead. */
+    boolean discard(OutboxEntry entry) {
+        if (!undecidedPositions.remove(entry.position)) {
+            release(entry);
+        } else if (skippedPositions.size() < MAX_SPILL_EXCEPTIONS) {
+            skipPosition(entry.position);
+            decrementSpilledCount();
+        } else {
+            return false;
         }
-        log.read(entry.position, bytes -> callback.accept(decodeRecord(bytes).payload()));
-    }
-
-    /** Reads the records of unfinished entries, in any order. The entries may be released meanwhile. */
-    void readRecords(List<OutboxEntry> requested, Consumer<List<OutboxRecord>> callback) {
-        List<OutboxRecord> records = new ArrayList<>();
-        if (requested.isEmpty()) {
-            callback.accept(records);
-        }
-        copyReadCount += requested.size();
-        for (OutboxEntry entry : requested) {
-            log.read(entry.position, bytes -> {
-                copyReadCount--;
-                records.add(decodeRecord(bytes));
-                if (records.size() == requested.size()) {
-                    callback.accept(records);
-                }
-            });
-        }
-    }
-
-    boolean contains(RecordId id) {
-        return entriesById.containsKey(id);
-    }
-
-    /** Returns a view of the unfinished entries from {@code startId} on, in order of ID. */
-    NavigableMap<RecordId, OutboxEntry> getEntriesFrom(RecordId startId) {
-        return entriesById.tailMap(startId, true);
+        log.append(new OutboxLogEntry.Discard(entry.position).encode());
+        return true;
     }
 
     void release(OutboxEntry entry) {
-        entries.remove(entry);
+        entriesByPosition.remove(entry.position);
         entriesById.remove(entry.id, entry);
         entry.isReleased = true;
         if (entry.cachedPayload != null) {
@@ -135,61 +166,207 @@ final class OutboxStore {
         }
     }
 
+    void awaitDurable(Runnable onDurable) {
+        log.awaitDurable(onDurable);
+    }
+
+    /** Indexes spilled records, oldest first, until the index is full. */
+    void loadSpilledRecords() {
+        if (isLoading || !canLoadRecord()) {
+            return;
+        }
+        isLoading = true;
+        scanLog(spillPosition, scanned -> {
+            isLoading = false;
+            for (RecordLog.Entry logged : scanned) {
+                if (logged.position() == spillPosition && canLoadRecord()) {
+                    loadRecord(logged);
+                }
+            }
+            if (!scanned.isEmpty()) {
+                loadSpilledRecords();
+            }
+        });
+    }
+
+    /** Passes the payload to {@code callback}, inside this call if it is cached. */
+    void readPayload(OutboxEntry entry, Consumer<byte[]> callback) {
+        if (entry.cachedPayload != null) {
+            callback.accept(entry.cachedPayload);
+            return;
+        }
+        log.read(
+                entry.position,
+                bytes -> callback.accept(
+                        ((OutboxLogEntry.Addition) decodeEntry(bytes)).record().payload()));
+    }
+
+    /** Reads one page of the durable, unfinished records from {@code minPosition} on, which is 0 or the end of a page. */
+    void readUnfinishedRecords(long minPosition, Consumer<Page> callback) {
+        long endPosition = Math.min(recordEndPosition, log.getDurablePosition());
+        long startPosition = findUnfinishedPosition(minPosition);
+        if (startPosition >= endPosition) {
+            callback.accept(new Page(List.of(), endPosition, true));
+            return;
+        }
+        scanLog(startPosition, scanned -> {
+            List<OutboxRecord> records = new ArrayList<>();
+            for (RecordLog.Entry logged : scanned) {
+                if (isUnfinished(logged.position())
+                        && decodeEntry(logged.payload()) instanceof OutboxLogEntry.Addition(OutboxRecord record)) {
+                    records.add(record);
+                }
+            }
+            long nextPosition = scanned.isEmpty() ? 0 : scanned.getLast().getNextPosition();
+            callback.accept(new Page(records, nextPosition, nextPosition >= endPosition));
+        });
+    }
+
+    /** Returns true only if the record is in the log or finished. */
+    boolean contains(RecordId id) {
+        return entriesById.containsKey(id) || spilledIds.contains(id);
+    }
+
+    /** Returns as many of the IDs that this store contains as one message holds. */
+    RecordIdSet collectHeldIds() {
+        RecordIdSet ids = spilledIds.copyLongestRanges();
+        entriesById.keySet().forEach(ids::add);
+        return ids;
+    }
+
+    /** Returns a view of the indexed IDs of one incarnation below {@code sequenceLimit}, in order. */
+    Set<RecordId> getIndexedIds(long incarnation, long sequenceLimit) {
+        return entriesById
+                .subMap(new RecordId(incarnation, 0), new RecordId(incarnation, sequenceLimit))
+                .keySet();
+    }
+
     /** Logs a checkpoint if the oldest unfinished record has changed, then deletes the records before it. */
     void writeCheckpoint() {
-        long position = getOldestPosition();
+        long position = findUnfinishedPosition(0);
         // A checkpoint could delete a released record that is still being read.
-        if (position > checkpointPosition && copyReadCount == 0) {
+        if (position > checkpointPosition && scanCount == 0) {
             checkpointPosition = position;
-            ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeByte(CHECKPOINT_TAG);
-            log.append(writer.writeVarint(position).toByteArray(), () -> log.deleteBefore(position));
+            log.append(new OutboxLogEntry.Checkpoint(position).encode(), () -> log.deleteBefore(position));
         }
     }
 
-    boolean hasCapacity() {
-        return entries.size() < MAX_ENTRY_COUNT
-                && getRetainedBytes() < maxBytes
-                && log.getPendingBytes() < MAX_PENDING_BYTES;
-    }
-
-    boolean isHalfFull() {
-        return entries.size() > MAX_ENTRY_COUNT / 2 || getRetainedBytes() > maxBytes / 2;
+    boolean isWriteQueueFull() {
+        return log.getPendingBytes() >= MAX_PENDING_BYTES;
     }
 
     long getRetainedBytes() {
-        return recordEndPosition - getOldestPosition();
+        return recordEndPosition - findUnfinishedPosition(0);
     }
 
-    int getEntryCount() {
-        return entries.size();
+    /** Returns the number of unfinished records, indexed or spilled. */
+    long getRecordCount() {
+        return entriesByPosition.size() + spilledCount;
     }
 
+    boolean hasSpilledRecords() {
+        return spilledCount > 0;
+    }
+
+    /** Returns an entry that is at least as old as every unfinished record, or null if there is no such record. */
     @Nullable
     OutboxEntry getOldestEntry() {
-        return entries.isEmpty() ? null : entries.getFirst();
+        Map.Entry<Long, OutboxEntry> first = entriesByPosition.firstEntry();
+        return first == null || (spilledCount > 0 && spillPosition < first.getKey()) ? spillBoundary : first.getValue();
     }
 
-    /** The log holds a record twice if it arrived again after its release. */
-    private void addEntry(OutboxEntry entry) {
-        entries.add(entry);
-        OutboxEntry duplicate = entriesById.put(entry.id, entry);
-        if (duplicate != null) {
-            release(duplicate);
+    private OutboxEntry appendRecord(OutboxRecord record, OutboxEntry.Origin origin) {
+        ByteWriter writer = new ByteWriter(record.payload().length + RECORD_HEADER_BYTES);
+        long position =
+                log.append(writer.write(new OutboxLogEntry.Addition(record)).toByteArray());
+        recordEndPosition = log.getEndPosition();
+        return createEntry(position, record, origin);
+    }
+
+    private OutboxEntry createEntry(long position, OutboxRecord record, OutboxEntry.Origin origin) {
+        return new OutboxEntry(position, record, environment.getMonotonicMillis(), origin);
+    }
+
+    /** A record passes spilled ones only if they fit in the index too, which lets the scan catch up under load. */
+    private void addCopy(OutboxEntry entry) {
+        if (getRecordCount() >= indexCapacity) {
+            spillEntry(entry);
+        } else {
+            indexEntry(entry);
+            skipPosition(entry.position);
+            indexListener.accept(entry);
         }
     }
 
-    private OutboxRecord decodeRecord(byte[] bytes) {
-        ByteReader reader = new ByteReader(networkId, bytes);
-        readTag(reader);
-        return OutboxRecord.readFrom(reader);
+    private void indexEntry(OutboxEntry entry) {
+        entriesByPosition.put(entry.position, entry);
+        entriesById.put(entry.id, entry);
     }
 
-    private long getOldestPosition() {
-        return entries.isEmpty() ? recordEndPosition : entries.getFirst().position;
+    private void spillEntry(OutboxEntry entry) {
+        if (spilledCount++ == 0) {
+            spillPosition = entry.position;
+            spillBoundary = entry;
+        }
+        spilledIds.add(entry.id);
     }
 
-    private static int readTag(ByteReader reader) {
-        reader.expectVersion("outbox log record", FORMAT_VERSION);
-        return reader.readByte();
+    private void skipPosition(long position) {
+        if (spilledCount > 0) {
+            skippedPositions.add(position);
+        }
+    }
+
+    private boolean canLoadRecord() {
+        return spilledCount > 0
+                && entriesByPosition.size() < indexCapacity
+                && !undecidedPositions.contains(spillPosition);
+    }
+
+    private void loadRecord(RecordLog.Entry logged) {
+        spillPosition = logged.getNextPosition();
+        if (!skippedPositions.remove(logged.position())
+                && decodeEntry(logged.payload()) instanceof OutboxLogEntry.Addition(OutboxRecord record)) {
+            OutboxEntry entry = createEntry(logged.position(), record, OutboxEntry.Origin.RECOVERED);
+            spillBoundary = entry;
+            decrementSpilledCount();
+            if (!entriesById.containsKey(entry.id)) {
+                indexEntry(entry);
+                indexListener.accept(entry);
+            }
+        }
+    }
+
+    private void decrementSpilledCount() {
+        if (--spilledCount == 0) {
+            spillBoundary = null;
+            spilledIds.clear();
+            skippedPositions.clear();
+        }
+    }
+
+    private boolean isUnfinished(long position) {
+        return entriesByPosition.containsKey(position)
+                || (spilledCount > 0 && position >= spillPosition && !skippedPositions.contains(position));
+    }
+
+    /** Returns a position from {@code minPosition} on that no unfinished record from there on precedes. */
+    private long findUnfinishedPosition(long minPosition) {
+        long indexedPosition = Objects.requireNonNullElse(entriesByPosition.ceilingKey(minPosition), recordEndPosition);
+        return spilledCount == 0 ? indexedPosition : Math.min(indexedPosition, Math.max(spillPosition, minPosition));
+    }
+
+    private void scanLog(long position, Consumer<List<RecordLog.Entry>> callback) {
+        scanCount++;
+        log.scan(position, SCAN_BYTES, scanned -> {
+            scanCount--;
+            // Consecutive scans would prevent every periodic checkpoint.
+            writeCheckpoint();
+            callback.accept(scanned);
+        });
+    }
+
+    private OutboxLogEntry decodeEntry(byte[] bytes) {
+        return OutboxLogEntry.readFrom(new ByteReader(networkId, bytes));
     }
 }

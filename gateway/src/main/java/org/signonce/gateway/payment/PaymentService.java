@@ -276,10 +276,11 @@ public final class PaymentService {
             }
         }
         running.countEnded(decided.size() - certified.size());
-        certificates.storeCertificates(certified, (stored, isDurable) -> {
-            acceptStored(stored, isDurable);
-            running.countEnded(stored.size());
-        });
+        certificates.storeCertificates(
+                certified, attempt -> attempt.request.credential() != null, (stored, isDurable) -> {
+                    acceptStored(stored, isDurable);
+                    running.countEnded(stored.size());
+                });
     }
 
     /** Moves a certified attempt to STORING, or refuses it if a condition has changed since its admission. */
@@ -290,7 +291,7 @@ public final class PaymentService {
                 ? Validation.ofRefusal(RefusalCode.REVERSED)
                 : timeCheck.validatePayment(attempt.getPayment());
         if (validation instanceof Validation.Valid && attempt.request.credential() != null) {
-            validation = Validation.require(recentSpends.tryTakePaymentId(spend), RefusalCode.WRONG_PAYMENT_ID);
+            validation = Validation.require(!recentSpends.isPaymentIdTaken(spend), RefusalCode.WRONG_PAYMENT_ID);
         }
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
             finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), true, nowMillis);
@@ -308,6 +309,10 @@ public final class PaymentService {
             PaymentOutcome outcome = PaymentOutcome.PENDING;
             if (recentSpends.isReversed(attempt.getPayment().spend())) {
                 outcome = PaymentOutcome.ofRefusal(RefusalCode.REVERSED);
+            } else if (!isDurable
+                    && attempt.request.credential() != null
+                    && recentSpends.isPaymentIdTaken(attempt.getPayment().spend())) {
+                outcome = PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
             } else if (isDurable
                     && receiver.checkFloors(attempt.getPayment().spend()) instanceof Validation.Valid
                     && timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Valid) {

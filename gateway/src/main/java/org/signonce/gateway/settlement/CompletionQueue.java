@@ -2,99 +2,148 @@ package org.signonce.gateway.settlement;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import org.signonce.gateway.outbox.OutboxEntry;
-import org.signonce.gateway.settlement.CompletionRound.RetryReason;
 
 /**
- * Orders the completion entries of one committee: new ones first, then those that lacked answers, then contested ones,
- * so that races cannot delay honest shoppers. While retries fail, one entry at a time probes for a recovery. Its first
- * success releases all the others, so the time to recover does not depend on the length of the outage.
+ * Orders the WAITING reversals of one committee and ledger partition. New ones, inherited ones and those of each {@link
+ * Obstacle} form lanes that take turns, so no backlog delays another lane. A lane with an obstacle sends one reversal at a
+ * time as a probe. A probe that passes the obstacle makes the whole lane due, so the time to recover depends neither on
+ * the length of the outage nor on reversals that wait for something else. Finality checks use the remaining capacity.
  */
 final class CompletionQueue {
-    private static final Duration UNANSWERED_PROBE_INTERVAL = Duration.ofMillis(200);
-    private static final Duration CONTESTED_PROBE_INTERVAL = Duration.ofSeconds(1);
-    /** Bounds the copies that a peer must hold, whose free space is unknown here. */
+    private static final long PROBE_INTERVAL_MILLIS = 200;
+    private static final long CONTESTED_PROBE_INTERVAL_MILLIS = 1_000;
+
+    /** Bounds the log that a contested reversal retains on the peers, whose free space is unknown here. */
     private static final Duration CONTESTED_RETENTION = Duration.ofHours(1);
 
-    private final ArrayDeque<Task> newTasks = new ArrayDeque<>();
-    private final RetryLane unanswered = new RetryLane(UNANSWERED_PROBE_INTERVAL);
-    private final RetryLane contested = new RetryLane(CONTESTED_PROBE_INTERVAL);
+    private final Lane newLane = new Lane();
+    private final Lane inheritedLane = new Lane();
+    private final Map<Obstacle, Lane> lanesByObstacle = new LinkedHashMap<>();
+    private final SequencedSet<Lane> dueLanes = new LinkedHashSet<>();
+    private final SequencedSet<Reversal> finalityChecks = new LinkedHashSet<>();
 
-    /**
-     * An outbox entry and the result of its last round.
-     *
-     * @param retryReason null before the first round
-     * @param sinceMillis when {@code retryReason} first applied
-     */
-    record Task(OutboxEntry entry, @Nullable RetryReason retryReason, long sinceMillis) {}
-
-    private static final class RetryLane {
-        final ArrayDeque<Task> tasks = new ArrayDeque<>();
-        final Duration probeInterval;
-        boolean isFailing;
+    private static final class Lane {
+        final ArrayDeque<Reversal> due = new ArrayDeque<>();
+        final ArrayDeque<Reversal> blocked = new ArrayDeque<>();
         long nextProbeMillis = Long.MIN_VALUE;
-
-        RetryLane(Duration probeInterval) {
-            this.probeInterval = probeInterval;
-        }
     }
 
     boolean isEmpty() {
-        return newTasks.isEmpty() && unanswered.tasks.isEmpty() && contested.tasks.isEmpty();
+        return dueLanes.isEmpty() && lanesByObstacle.isEmpty() && finalityChecks.isEmpty();
     }
 
-    /** Returns the number of entries that await a round, without the contested ones, which delay no other. */
+    /** Returns the number of stored reversals, without the contested ones. */
     int getBacklogCount() {
-        return newTasks.size() + unanswered.tasks.size();
+        int count = newLane.due.size() + inheritedLane.due.size();
+        for (Map.Entry<Obstacle, Lane> entry : lanesByObstacle.entrySet()) {
+            count += isContested(entry.getKey())
+                    ? 0
+                    : entry.getValue().due.size() + entry.getValue().blocked.size();
+        }
+        return count;
     }
 
-    void addEntry(OutboxEntry entry) {
-        newTasks.addLast(new Task(entry, null, 0));
-    }
-
-    /** Queues a task whose round finished none of its spends. */
-    void addRetry(Task task, RetryReason reason, long nowMillis) {
-        RetryLane lane = getLane(reason);
-        lane.isFailing = true;
-        lane.tasks.addLast(task.retryReason == reason ? task : new Task(task.entry, reason, nowMillis));
-    }
-
-    /** Notes that a round finished some spends of {@code task}. */
-    void recordProgress(Task task) {
-        if (task.retryReason != null) {
-            getLane(task.retryReason).isFailing = false;
+    /** Queues a reversal for its first round. */
+    void addReversal(Reversal reversal) {
+        if (reversal.getStoredBatch() == null) {
+            finalityChecks.add(reversal);
+        } else {
+            Lane lane = reversal.isInherited() ? inheritedLane : newLane;
+            lane.due.addLast(reversal);
+            dueLanes.add(lane);
         }
     }
 
-    /** Removes and returns the next task that is due, or null. */
-    @Nullable
-    Task pollTask(long nowMillis) {
-        if (!newTasks.isEmpty()) {
-            return newTasks.removeFirst();
+    boolean removeFinalityCheck(Reversal reversal) {
+        return finalityChecks.remove(reversal);
+    }
+
+    /** Notes the end of a round for {@code reversal}, and queues it again if there is an {@code obstacle}. */
+    void recordResult(Reversal reversal, @Nullable Obstacle obstacle, long nowMillis) {
+        Obstacle previous = reversal.obstacle;
+        Lane previousLane = previous == null ? null : lanesByObstacle.get(previous);
+        if (previous != null && previousLane != null && (obstacle == null || previous.isPassedBy(obstacle))) {
+            unblockReversals(previousLane, previousLane.blocked.size());
         }
-        for (RetryLane lane : List.of(unanswered, contested)) {
-            if (!lane.tasks.isEmpty() && (!lane.isFailing || nowMillis >= lane.nextProbeMillis)) {
-                lane.nextProbeMillis = nowMillis + lane.probeInterval.toMillis();
-                return lane.tasks.removeFirst();
+        reversal.obstacle = obstacle;
+        if (obstacle == null) {
+            return;
+        }
+        if (previous == null || previous.kind() != obstacle.kind()) {
+            reversal.obstacleSinceMillis = nowMillis;
+        }
+        // The newest arrival is the next probe, because its obstacle is the likeliest to be brief.
+        Lane lane = lanesByObstacle.computeIfAbsent(obstacle, _ -> new Lane());
+        if (obstacle.equals(previous)) {
+            lane.blocked.addLast(reversal);
+        } else {
+            lane.blocked.addFirst(reversal);
+        }
+    }
+
+    /** Makes one reversal due in each lane whose probe interval has passed. */
+    void releaseProbes(long nowMillis) {
+        lanesByObstacle
+                .values()
+                .removeIf(lane -> lane.due.isEmpty() && lane.blocked.isEmpty() && nowMillis >= lane.nextProbeMillis);
+        lanesByObstacle.forEach((obstacle, lane) -> {
+            if (lane.due.isEmpty() && nowMillis >= lane.nextProbeMillis) {
+                lane.nextProbeMillis =
+                        nowMillis + (isContested(obstacle) ? CONTESTED_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS);
+                unblockReversals(lane, 1);
+            }
+        });
+    }
+
+    /** Removes and returns up to {@code maxCount} reversals that are due. */
+    List<Reversal> pollDue(int maxCount) {
+        List<Reversal> polled = new ArrayList<>();
+        while (polled.size() < maxCount && !dueLanes.isEmpty()) {
+            Lane lane = dueLanes.removeFirst();
+            polled.add(lane.due.removeFirst());
+            if (!lane.due.isEmpty()) {
+                dueLanes.add(lane);
             }
         }
-        return null;
+        while (polled.size() < maxCount && !finalityChecks.isEmpty()) {
+            polled.add(finalityChecks.removeFirst());
+        }
+        return polled;
     }
 
-    /** Removes and returns a contested task that is too old, or any if {@code isSpaceLow}, or null. */
-    @Nullable
-    Task pollExpiredTask(long nowMillis, boolean isSpaceLow) {
-        Task task = contested.tasks.peekFirst();
-        return task != null
-                        && contested.isFailing
-                        && (isSpaceLow || nowMillis - task.sinceMillis >= CONTESTED_RETENTION.toMillis())
-                ? contested.tasks.removeFirst()
-                : null;
+    /** Removes and returns up to {@code maxCount} contested reversals that are too old, or any if {@code isSpaceLow}. */
+    List<Reversal> pollExpired(long nowMillis, boolean isSpaceLow, int maxCount) {
+        List<Reversal> expired = new ArrayList<>();
+        long maxSinceMillis = isSpaceLow ? nowMillis : nowMillis - CONTESTED_RETENTION.toMillis();
+        lanesByObstacle.forEach((obstacle, lane) -> {
+            while (isContested(obstacle) && expired.size() < maxCount && !lane.blocked.isEmpty()) {
+                if (lane.blocked.getLast().obstacleSinceMillis <= maxSinceMillis) {
+                    expired.add(lane.blocked.removeLast());
+                } else if (lane.blocked.getFirst().obstacleSinceMillis <= maxSinceMillis) {
+                    expired.add(lane.blocked.removeFirst());
+                } else {
+                    return;
+                }
+            }
+        });
+        return expired;
     }
 
-    private RetryLane getLane(RetryReason reason) {
-        return reason == RetryReason.CONTESTED ? contested : unanswered;
+    private void unblockReversals(Lane lane, int count) {
+        for (int index = 0; index < count; index++) {
+            lane.due.addLast(lane.blocked.removeFirst());
+            dueLanes.add(lane);
+        }
+    }
+
+    private static boolean isContested(Obstacle obstacle) {
+        return obstacle.kind() == Obstacle.Kind.CONTESTED;
     }
 }

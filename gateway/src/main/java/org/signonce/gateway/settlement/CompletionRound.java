@@ -2,11 +2,8 @@ package org.signonce.gateway.settlement;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionPurpose;
@@ -14,12 +11,11 @@ import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
-import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.ReversalStatus;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.CallResult;
@@ -30,26 +26,20 @@ final class CompletionRound {
 
     private final Context context;
     private final CompletionWindow.Slot slot;
-    private final Consumer<Map<Hash, RetryReason>> callback;
+    private final Listener listener;
     private final List<RoundRequest> requests = new ArrayList<>();
-    private final Map<Hash, RetryReason> retryReasons = new HashMap<>();
-
-    /** The spends whose supplied lock proofs are invalid, without those proofs. */
-    private final List<ReversedSpend> unprovenSpends = new ArrayList<>();
-
     private int lockFetchCount;
     private int answeredCount;
+    private int undecidedCount;
     private long startMillis;
-    private int unfinishedCount;
 
-    /** What all rounds of one gateway share. */
+    /** What all rounds of one gateway share. {@code ledger} must make one attempt per call. */
     record Context(
             Environment environment,
             Receiver receiver,
             LedgerClient ledger,
             LockFetcher locks,
-            CertificateStore certificates,
-            FinalityTracker finality) {
+            CertificateStore certificates) {
         Counter getAbandonedCounter(RefusalCode reason) {
             return environment
                     .getMetrics()
@@ -61,151 +51,137 @@ final class CompletionRound {
         }
     }
 
-    /** Why a spend needs another round. */
-    enum RetryReason {
-        /** Too few operators answered, or the ledger or the peers did not. */
-        UNANSWERED,
-        /** So many operators refused for good that all the others must vote. */
-        CONTESTED
+    record Item(Reversal reversal, ReversedSpend spend) {}
+
+    /** Receives the result for each reversal of the round. */
+    @FunctionalInterface
+    interface Listener {
+        /** {@code obstacle} is null if another round would change nothing. */
+        void onResult(Reversal reversal, @Nullable Obstacle obstacle);
     }
 
-    /**
-     * {@code callback} receives, by ID, the spends that need another round. The others are stored, invalid, or can never
-     * get a quorum.
-     */
-    CompletionRound(Context context, CompletionWindow.Slot slot, Consumer<Map<Hash, RetryReason>> callback) {
+    CompletionRound(Context context, CompletionWindow.Slot slot, Listener listener) {
         this.context = context;
         this.slot = slot;
-        this.callback = callback;
+        this.listener = listener;
     }
 
-    void start(List<ReversedSpend> spends) {
-        context.ledger.proveReversals(
-                spends.stream().map(spend -> spend.signedSpend().spend()).toList(), result -> {
-                    if (result instanceof CallResult.Success<List<ReversalStatus>>(List<ReversalStatus> statuses)) {
-                        lockFetchCount = spends.size();
-                        for (int index = 0; index < spends.size(); index++) {
-                            fetchLocks(spends.get(index), statuses.get(index));
-                        }
-                    } else {
-                        spends.forEach(
-                                spend -> retryReasons.put(spend.signedSpend().id(), RetryReason.UNANSWERED));
-                        finishRequests(0);
-                    }
-                });
-    }
-
-    private void fetchLocks(ReversedSpend spend, ReversalStatus reversal) {
-        context.locks.fetchMissingLocks(spend, locks -> {
-            if (locks == null || reversal.proof() == null) {
-                retryReasons.put(spend.signedSpend().id(), RetryReason.UNANSWERED);
+    void start(List<Item> items) {
+        List<Spend> spends =
+                items.stream().map(item -> item.spend.signedSpend().spend()).toList();
+        context.ledger.proveReversals(spends, result -> {
+            if (result instanceof CallResult.Success<List<ReversalStatus>>(List<ReversalStatus> statuses)) {
+                lockFetchCount = items.size();
+                for (int index = 0; index < items.size(); index++) {
+                    fetchLocks(items.get(index), statuses.get(index));
+                }
             } else {
-                requests.add(new RoundRequest(
-                        new Payment(spend.signedSpend(), locks),
-                        reversal,
-                        !spend.locks().isEmpty()));
-            }
-            if (--lockFetchCount == 0) {
-                collectVotes();
+                slot.release();
+                items.forEach(item -> listener.onResult(item.reversal, Obstacle.LEDGER));
             }
         });
     }
 
-    private void collectVotes() {
-        startMillis = context.environment.getMonotonicMillis();
-        unfinishedCount = requests.size();
-        if (requests.isEmpty()) {
-            finishRequests(0);
+    private void fetchLocks(Item item, ReversalStatus status) {
+        boolean needsCertificate = status.status().certificate() == null;
+        if (item.reversal.isInherited() && !needsCertificate) {
+            // Recovery also returns finished entries, and a caller that needs the marks repeats its request.
+            listener.onResult(item.reversal, null);
+            finishLockFetch();
             return;
         }
-        List<ReversalProof> proofs = requests.stream()
-                .map(request -> Objects.requireNonNull(request.reversal.proof()))
-                .distinct()
-                .toList();
-        context.receiver.collectCertificates(
-                requests, new CollectionPurpose.Completion(proofs), VOTE_TIMEOUT, this::storeCertified);
+        context.locks.fetchMissingLocks(item.spend, locks -> {
+            ReversalProof proof = status.proof();
+            if (locks == null || proof == null) {
+                listener.onResult(item.reversal, Obstacle.PROOFS);
+            } else {
+                requests.add(
+                        new RoundRequest(item, new Payment(item.spend.signedSpend(), locks), proof, needsCertificate));
+            }
+            finishLockFetch();
+        });
     }
 
-    private void storeCertified(List<CollectionResult<RoundRequest>> decided) {
+    private void finishLockFetch() {
+        if (--lockFetchCount > 0) {
+            return;
+        }
+        if (requests.isEmpty()) {
+            slot.release();
+            return;
+        }
+        startMillis = context.environment.getMonotonicMillis();
+        undecidedCount = requests.size();
+        List<ReversalProof> proofs =
+                requests.stream().map(request -> request.proof).distinct().toList();
+        context.receiver.collectCertificates(
+                requests, new CollectionPurpose.Completion(proofs), VOTE_TIMEOUT, this::handleResults);
+    }
+
+    private void handleResults(List<CollectionResult<RoundRequest>> decided) {
+        undecidedCount -= decided.size();
+        if (undecidedCount == 0) {
+            slot.release();
+        }
         List<CollectionResult.Certified<RoundRequest>> certified = new ArrayList<>();
+        List<Item> unproven = new ArrayList<>();
         for (CollectionResult<RoundRequest> result : decided) {
+            Item item = result.request().item;
             switch (result) {
-                case CollectionResult.Certified<RoundRequest> quorum -> {
-                    if (quorum.request().needsCertificate()) {
-                        certified.add(quorum);
-                    }
-                }
+                case CollectionResult.Certified<RoundRequest> quorum
+                when quorum.request().needsCertificate -> certified.add(quorum);
+                case CollectionResult.Certified<RoundRequest> _ -> listener.onResult(item.reversal, null);
+                case CollectionResult.Refused<RoundRequest> refused
+                when hasInvalidSuppliedLocks(refused) ->
+                    unproven.add(new Item(item.reversal, new ReversedSpend(item.spend.signedSpend(), List.of())));
                 case CollectionResult.Refused<RoundRequest> refused -> handleRefusal(refused);
             }
         }
-        context.certificates.storeCertificates(certified, (stored, isDurable) -> {
-            if (!isDurable) {
-                stored.forEach(request -> retryReasons.put(request.payment.id(), RetryReason.UNANSWERED));
-            }
-            finishRequests(stored.size());
-        });
-        if (certified.size() < decided.size()) {
-            finishRequests(decided.size() - certified.size());
+        context.certificates.storeCertificates(
+                certified,
+                _ -> false,
+                (stored, isDurable) -> stored.forEach(
+                        request -> listener.onResult(request.item.reversal, isDurable ? null : Obstacle.PEERS)));
+        if (!unproven.isEmpty()) {
+            new CompletionRound(context, slot, listener).start(unproven);
         }
+    }
+
+    private static boolean hasInvalidSuppliedLocks(CollectionResult.Refused<RoundRequest> refused) {
+        return !refused.request().item.spend.locks().isEmpty()
+                && !refused.code().isRetryable()
+                && refused.finalRefusalCount() == 0
+                && refused.code() != RefusalCode.INVALID_SIGNATURE;
     }
 
     private void handleRefusal(CollectionResult.Refused<RoundRequest> refused) {
         RoundRequest request = refused.request();
-        if (refused.code().isRetryable()) {
-            if (request.needsCertificate() || !request.isMarked) {
-                retryReasons.put(
-                        request.payment.id(), isContested(refused) ? RetryReason.CONTESTED : RetryReason.UNANSWERED);
-            }
-        } else if (request.hasSuppliedLocks
-                && refused.finalRefusalCount() == 0
-                && refused.code() != RefusalCode.INVALID_SIGNATURE) {
-            unprovenSpends.add(new ReversedSpend(request.payment.signedSpend(), List.of()));
-        } else if (request.needsCertificate()) {
-            context.getAbandonedCounter(refused.code()).increment();
-        }
-    }
-
-    private boolean isContested(CollectionResult.Refused<RoundRequest> refused) {
-        Committee committee = context.receiver
-                .getRegistry()
-                .findCommittee(refused.request().payment.spend().committeeId());
-        return committee != null
-                && refused.finalRefusalCount() >= Math.max(1, committee.size() - committee.threshold());
-    }
-
-    private void finishRequests(int count) {
-        unfinishedCount -= count;
-        if (unfinishedCount > 0) {
+        Reversal reversal = request.item.reversal;
+        if (refused.code().isRetryable() && (request.needsCertificate || !reversal.isMarked())) {
+            Obstacle.Kind kind = refused.finalRefusalCount() > 0 ? Obstacle.Kind.CONTESTED : Obstacle.Kind.OPERATORS;
+            listener.onResult(reversal, new Obstacle(kind, refused.answeredMembers()));
             return;
         }
-        if (unprovenSpends.isEmpty()) {
-            slot.release();
-            callback.accept(retryReasons);
-        } else {
-            new CompletionRound(context, slot, reasons -> {
-                        retryReasons.putAll(reasons);
-                        callback.accept(retryReasons);
-                    })
-                    .start(unprovenSpends);
+        if (request.needsCertificate) {
+            context.getAbandonedCounter(refused.code()).increment();
         }
+        listener.onResult(reversal, null);
     }
 
     /** One spend of the round. */
     private final class RoundRequest implements CertificateRequest {
+        final Item item;
         final Payment payment;
-        final ReversalStatus reversal;
-        final boolean hasSuppliedLocks;
-        boolean isMarked;
+        final ReversalProof proof;
 
-        RoundRequest(Payment payment, ReversalStatus reversal, boolean hasSuppliedLocks) {
+        /** A spend whose certificate is on the ledger needs only the marks. */
+        final boolean needsCertificate;
+
+        RoundRequest(Item item, Payment payment, ReversalProof proof, boolean needsCertificate) {
+            this.item = item;
             this.payment = payment;
-            this.reversal = reversal;
-            this.hasSuppliedLocks = hasSuppliedLocks;
-        }
-
-        /** A spend that was settled before its reversal needs only the marks. */
-        boolean needsCertificate() {
-            return reversal.status().certificate() == null;
+            this.proof = proof;
+            this.needsCertificate = needsCertificate;
         }
 
         @Override
@@ -216,10 +192,10 @@ final class CompletionRound {
         /** A quorum of answers shows the guarantors' latency even if they are refusals. */
         @Override
         public void onQuorumAnswered() {
-            isMarked = true;
-            context.finality.recordMarks(payment.id());
+            long nowMillis = context.environment.getMonotonicMillis();
+            item.reversal.recordMarks(nowMillis);
             if (answeredCount++ == 0) {
-                slot.recordLatency(context.environment.getMonotonicMillis() - startMillis);
+                slot.recordLatency(nowMillis - startMillis);
             }
             if (answeredCount == requests.size()) {
                 slot.release();

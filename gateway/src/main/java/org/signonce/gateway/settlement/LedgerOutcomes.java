@@ -1,11 +1,15 @@
 package org.signonce.gateway.settlement;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.CertificateEffect;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.runtime.rpc.CallResult;
 
 /** Translates the ledger's answers into those of the gateway. */
 final class LedgerOutcomes {
@@ -50,9 +54,12 @@ final class LedgerOutcomes {
         };
     }
 
-    /** Translates the state alone. The amounts are 0. */
-    static SettlementOutcome fromStatus(SpendStatus status) {
-        return SettlementOutcome.ofState(getState(status));
+    /** Translates each of the {@code count} answers of one call. */
+    static <R> List<SettlementOutcome> translateResult(
+            CallResult<List<R>> result, int count, Function<R, SettlementOutcome> translator) {
+        return result instanceof CallResult.Success<List<R>>(List<R> answers)
+                ? answers.stream().map(translator).toList()
+                : Collections.nCopies(count, UNAVAILABLE);
     }
 
     static SettlementOutcome fromDetails(SpendDetails details) {

@@ -1,116 +1,108 @@
 package org.signonce.gateway.settlement;
 
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.group.MerchantRegistry;
 import org.signonce.gateway.group.RecentSpends;
+import org.signonce.gateway.outbox.CertificateStore;
+import org.signonce.gateway.outbox.Outbox;
+import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
+import org.signonce.gateway.payment.FairShareLimiter;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.SignedSpend;
-import org.signonce.protocol.Spend;
-import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.CompletionRequest;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
-import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.SignedOperation;
-import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Reverses payments and completes voided spends, independently of the transport. Used on the event loop. Each method
- * passes one outcome per request to its callback, possibly inside the call.
+ * Reverses payments and completes voided spends, independently of the transport. Used on the event loop.
+ *
+ * <p>A request is authorized and admitted, joins the {@link Reversal} of its spend, which lists the states, and waits for
+ * its answer. Each method passes one outcome per request to its callback, possibly inside the call, and at the latest
+ * after {@link ReversalLimits#REQUEST_TIMEOUT}.
  */
 public final class ReversalService {
-    /** Anonymous callers must not use up the queries that the ledger allows this gateway. */
-    private static final int MAX_COMPLETIONS_IN_FLIGHT = 64;
-
     private final Environment environment;
-    private final NetworkId networkId;
-    private final Authorizer authorizer;
-    private final Supplier<SigningKey> reversalKey;
-    private final LedgerClient ledger;
+    private final Dependencies dependencies;
+    private final ReversalTable table;
     private final SpendCompleter completer;
-    private final FinalityTracker finality;
-    private final RecentSpends recentSpends;
-    private final MerchantRegistry merchants;
-    private final RequestLimiter<PublicKey> reversalLimiter;
-    private final RequestLimiter<Long> completionLimiter;
+    private final ReversalSubmitter submitter;
 
-    /** {@code ledger} must make one attempt per call, because clients repeat their requests. */
-    public ReversalService(
-            Environment environment,
+    /** A client is a merchant, or the connection of a caller without a credential. */
+    private final FairShareLimiter<Object> openRequests = new FairShareLimiter<>();
+
+    /**
+     * The parts of the gateway that reversals use.
+     *
+     * @param ledger must make one attempt per call, because clients repeat their requests
+     */
+    public record Dependencies(
             NetworkId networkId,
             Authorizer authorizer,
             Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
-            SpendCompleter completer,
-            FinalityTracker finality,
+            Receiver receiver,
+            CertificateStore certificates,
+            Outbox completionOutbox,
+            AdmissionControl admission,
             RecentSpends recentSpends,
-            MerchantRegistry merchants,
-            BooleanSupplier isCongested) {
+            MerchantRegistry merchants) {}
+
+    public ReversalService(Environment environment, Dependencies dependencies) {
         this.environment = environment;
-        this.networkId = networkId;
-        this.authorizer = authorizer;
-        this.reversalKey = reversalKey;
-        this.ledger = ledger;
-        this.completer = completer;
-        this.finality = finality;
-        this.recentSpends = recentSpends;
-        this.merchants = merchants;
-        this.reversalLimiter = new RequestLimiter<>(isCongested);
-        this.completionLimiter = new RequestLimiter<>(MAX_COMPLETIONS_IN_FLIGHT, isCongested);
+        this.dependencies = dependencies;
+        this.table = new ReversalTable(environment);
+        var roundContext = new CompletionRound.Context(
+                environment,
+                dependencies.receiver,
+                dependencies.ledger,
+                new LockFetcher(dependencies.ledger),
+                dependencies.certificates);
+        this.completer = new SpendCompleter(
+                dependencies.networkId, roundContext, dependencies.completionOutbox, dependencies.admission, table);
+        this.submitter = new ReversalSubmitter(environment, dependencies, table, completer);
+    }
+
+    /** Starts the completion outbox. */
+    public void start() {
+        dependencies.completionOutbox.start(completer);
     }
 
     /**
-     * A reversal is answered once it has the ledger's receipt and its completion is durably queued. The caller has
-     * compared each spend's payment ID with that of the tap.
-     *
-     * @param awaitsFinality whether success must also mean that no gateway accepts a later submission of the spend. If
-     *     too few guarantors answer in time, the outcome is {@code REVERSAL_NOT_FINAL}, and the money returns all the same.
+     * Refuses each spend that is not of its named tap, and answers any other once its reversal has the ledger's receipt and
+     * its completion is durably queued. If one awaits finality and too few guarantors answer in time, the outcome is {@code
+     * REVERSAL_NOT_FINAL}, and the money returns all the same.
      */
-    public void reversePayments(
-            List<ReversalRequest> requests, boolean awaitsFinality, Consumer<List<SettlementOutcome>> callback) {
-        Function<ReversalRequest, Validation> check = request -> {
-            Validation payee = authorizer.checkPayee(
-                    request.credential(), request.signedSpend().spend());
-            return payee instanceof Validation.Refused
-                    ? payee
-                    : Validation.require(completer.isWritable(), RefusalCode.UNAVAILABLE);
-        };
-        Function<ReversalRequest, PublicKey> clients =
-                request -> request.credential().merchant();
-        if (!awaitsFinality) {
-            reversalLimiter.serveRequests(requests, clients, check, this::submitReversals, callback);
-            return;
+    void reverseTaps(List<NamedReversal> reversals, Consumer<List<SettlementOutcome>> callback) {
+        Call call = new Call(reversals.size(), callback);
+        for (int index = 0; index < reversals.size(); index++) {
+            NamedReversal named = reversals.get(index);
+            ReversalRequest request = named.request();
+            Validation validation = named.matchesSpend()
+                    ? dependencies.authorizer.checkPayee(
+                            request.credential(), request.signedSpend().spend())
+                    : Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
+            Reversal.Goal goal = named.awaitsFinality() ? Reversal.Goal.FINALITY : Reversal.Goal.REVERSAL;
+            call.addRequest(
+                    index,
+                    validation,
+                    request.credential().merchant(),
+                    goal,
+                    new ReversedSpend(request.signedSpend(), request.locks()));
         }
-        // Guarantors mark only a valid spend. The wait for them is outside the limit, which other reversals need.
-        RequestLimiter.Work<ReversalRequest> work =
-                requireOwnerSignatures(ReversalRequest::signedSpend, (valid, onReversed) -> {
-                    valid.forEach(
-                            request -> finality.trackSpend(request.signedSpend().id()));
-                    submitReversals(valid, onReversed);
-                });
-        reversalLimiter.serveRequests(
-                requests, clients, check, work, outcomes -> awaitFinality(requests, outcomes, callback));
+        call.startTimer();
     }
 
     /**
@@ -119,121 +111,138 @@ public final class ReversalService {
      */
     public void completeSpends(
             long connectionId, List<CompletionRequest> requests, Consumer<List<SettlementOutcome>> callback) {
-        completionLimiter.serveRequests(
-                requests,
-                _ -> connectionId,
-                request -> Validation.require(
-                        completer.hasSpareCapacity(request.signedSpend().spend().committeeId()),
-                        RefusalCode.UNAVAILABLE),
-                requireOwnerSignatures(CompletionRequest::signedSpend, this::queueVoidedSpends),
-                callback);
-    }
-
-    private void awaitFinality(
-            List<ReversalRequest> requests,
-            List<SettlementOutcome> outcomes,
-            Consumer<List<SettlementOutcome>> callback) {
-        List<SettlementOutcome> finalOutcomes = new ArrayList<>(outcomes);
-        Set<Integer> waitingIndexes = IntStream.range(0, outcomes.size())
-                .filter(index -> outcomes.get(index).isReversed())
-                .boxed()
-                .collect(Collectors.toCollection(TreeSet::new));
-        if (waitingIndexes.isEmpty()) {
-            callback.accept(outcomes);
+        Call call = new Call(requests.size(), callback);
+        for (int index = 0; index < requests.size(); index++) {
+            CompletionRequest request = requests.get(index);
+            Validation validation = Validation.require(
+                    completer.hasSpareCapacity(request.signedSpend().spend().committeeId()), RefusalCode.UNAVAILABLE);
+            call.addRequest(
+                    index,
+                    validation,
+                    connectionId,
+                    Reversal.Goal.COMPLETION,
+                    new ReversedSpend(request.signedSpend(), request.locks()));
         }
-        for (int index : List.copyOf(waitingIndexes)) {
-            finality.awaitFinality(requests.get(index).signedSpend().id(), isFinal -> {
-                if (!isFinal) {
-                    finalOutcomes.set(index, SettlementOutcome.ofRefusal(RefusalCode.REVERSAL_NOT_FINAL));
-                }
-                if (waitingIndexes.remove(index) && waitingIndexes.isEmpty()) {
-                    callback.accept(finalOutcomes);
-                }
-            });
+        call.startTimer();
+    }
+
+    /** The requests of one call, which share an answer and a timer. */
+    private final class Call {
+        private final SettlementOutcome[] outcomes;
+        private final Consumer<List<SettlementOutcome>> callback;
+        private final List<Request> admitted = new ArrayList<>();
+        private Cancellable timer = Cancellable.NONE;
+        private int unansweredCount;
+
+        Call(int requestCount, Consumer<List<SettlementOutcome>> callback) {
+            this.outcomes = new SettlementOutcome[requestCount];
+            this.callback = callback;
+            this.unansweredCount = requestCount;
         }
-    }
 
-    private <Q> RequestLimiter.Work<Q> requireOwnerSignatures(
-            Function<Q, SignedSpend> spends, RequestLimiter.Work<Q> work) {
-        return (requests, callback) -> environment.offload(
-                () -> {
-                    @Nullable RefusalCode[] refusals = new RefusalCode[requests.size()];
-                    SpendValidator.checkOwnerSignatures(
-                            requests.stream().map(spends).toList(), refusals);
-                    List<@Nullable SettlementOutcome> outcomes = new ArrayList<>();
-                    for (RefusalCode refusal : refusals) {
-                        outcomes.add(refusal == null ? null : SettlementOutcome.ofRefusal(refusal));
-                    }
-                    return outcomes;
-                },
-                refusals -> RequestLimiter.serveRemaining(requests, refusals, work, callback));
-    }
-
-    private void queueVoidedSpends(List<CompletionRequest> requests, Consumer<List<SettlementOutcome>> callback) {
-        List<Spend> spends =
-                requests.stream().map(request -> request.signedSpend().spend()).toList();
-        ledger.getSpendStatuses(spends, result -> {
-            if (!(result instanceof CallResult.Success<List<SpendStatus>>(List<SpendStatus> statuses))) {
-                callback.accept(Collections.nCopies(requests.size(), LedgerOutcomes.UNAVAILABLE));
+        void addRequest(int index, Validation validation, Object client, Reversal.Goal goal, ReversedSpend spend) {
+            if (validation instanceof Validation.Refused(RefusalCode code)) {
+                setOutcome(index, SettlementOutcome.ofRefusal(code));
                 return;
             }
-            List<ReversedSpend> voided = new ArrayList<>();
-            for (int index = 0; index < requests.size(); index++) {
-                if (statuses.get(index).reversal() != null
-                        && statuses.get(index).certificate() == null) {
-                    voided.add(new ReversedSpend(
-                            requests.get(index).signedSpend(),
-                            requests.get(index).locks()));
+            Reversal reversal = table.findReversal(new Reversal.Key(spend.signedSpend()));
+            int limit = goal == Reversal.Goal.COMPLETION
+                    ? ReversalLimits.MAX_ANONYMOUS_BACKLOG
+                    : ReversalLimits.MAX_OPEN_REQUESTS;
+            if (reversal == null && !dependencies.completionOutbox.isWritable()) {
+                setOutcome(index, LedgerOutcomes.UNAVAILABLE);
+            } else if ((reversal == null && table.isFull()) || !openRequests.tryAcquire(client, limit)) {
+                setOutcome(index, SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED));
+            } else {
+                if (reversal == null) {
+                    reversal = new Reversal(spend, dependencies.ledger.getRouting());
+                    table.addReversal(reversal);
+                    submitter.queueReversal(reversal);
                 }
-            }
-            queueCompletions(
-                    voided, statuses.stream().map(LedgerOutcomes::fromStatus).toList(), callback);
-        });
-    }
-
-    private void submitReversals(List<ReversalRequest> requests, Consumer<List<SettlementOutcome>> callback) {
-        // The ledger may apply a reversal whose receipt is lost, so it counts from its submission.
-        recentSpends.addReversals(
-                requests.stream().map(request -> request.signedSpend().spend()).toList());
-        environment.offload(
-                () -> requests.stream().map(this::signReversal).toList(),
-                operations ->
-                        ledger.submitOperations(operations, result -> handleDecisions(requests, result, callback)));
-    }
-
-    private SignedOperation signReversal(ReversalRequest request) {
-        return SignedOperation.sign(
-                networkId, new Operation.Reverse(request.signedSpend().spend()), 0, reversalKey.get());
-    }
-
-    private void handleDecisions(
-            List<ReversalRequest> requests,
-            CallResult<List<Decision>> result,
-            Consumer<List<SettlementOutcome>> callback) {
-        if (!(result instanceof CallResult.Success<List<Decision>>(List<Decision> decisions))) {
-            callback.accept(Collections.nCopies(requests.size(), LedgerOutcomes.UNAVAILABLE));
-            return;
-        }
-        List<SettlementOutcome> outcomes =
-                decisions.stream().map(LedgerOutcomes::fromDecision).toList();
-        List<ReversedSpend> reversed = new ArrayList<>();
-        for (int index = 0; index < requests.size(); index++) {
-            ReversalRequest request = requests.get(index);
-            if (outcomes.get(index).isReversed()) {
-                reversed.add(new ReversedSpend(request.signedSpend(), request.locks()));
-            } else if (outcomes.get(index).refusal() == RefusalCode.REVERSAL_KEY_UNREGISTERED) {
-                merchants.refreshRegistration(request.credential().merchant());
+                Request request = new Request(this, index, client, goal, reversal);
+                admitted.add(request);
+                reversal.addRequest(goal, request);
+                request.run();
             }
         }
-        queueCompletions(reversed, outcomes, callback);
+
+        void startTimer() {
+            if (outcomes.length == 0) {
+                callback.accept(List.of());
+            } else if (unansweredCount > 0) {
+                timer = environment.schedule(ReversalLimits.REQUEST_TIMEOUT, () -> admitted.forEach(Request::expire));
+            }
+        }
+
+        void setOutcome(int index, SettlementOutcome outcome) {
+            outcomes[index] = outcome;
+            if (--unansweredCount == 0) {
+                timer.cancel();
+                callback.accept(List.of(outcomes));
+            }
+        }
     }
 
-    /** Passes {@code outcomes} to {@code callback} once {@code spends} are durably queued. */
-    private void queueCompletions(
-            List<ReversedSpend> spends, List<SettlementOutcome> outcomes, Consumer<List<SettlementOutcome>> callback) {
-        completer.addSpends(
-                spends,
-                isDurable -> callback.accept(
-                        isDurable ? outcomes : Collections.nCopies(outcomes.size(), LedgerOutcomes.UNAVAILABLE)));
+    /** One admitted request, until its answer. It runs after each change of its reversal. */
+    private final class Request implements Runnable {
+        private final Call call;
+        private final int index;
+        private final Object client;
+        private final Reversal.Goal goal;
+        private final Reversal reversal;
+        private boolean isAnswerScheduled;
+        private boolean isAnswered;
+
+        Request(Call call, int index, Object client, Reversal.Goal goal, Reversal reversal) {
+            this.call = call;
+            this.index = index;
+            this.client = client;
+            this.goal = goal;
+            this.reversal = reversal;
+        }
+
+        @Override
+        public void run() {
+            SettlementOutcome outcome = reversal.getOutcome();
+            if (outcome == null || isAnswerScheduled) {
+                return;
+            }
+            long nowMillis = environment.getMonotonicMillis();
+            if (goal == Reversal.Goal.COMPLETION && outcome.refusal() == null) {
+                // The amounts are for the merchant only.
+                sendAnswer(SettlementOutcome.ofState(outcome.state()));
+            } else if (goal != Reversal.Goal.FINALITY
+                    || !outcome.isReversed()
+                    || reversal.getFinalMillis() <= nowMillis) {
+                sendAnswer(outcome);
+            } else if (reversal.isMarked()) {
+                isAnswerScheduled = true;
+                environment.schedule(
+                        Duration.ofMillis(reversal.getFinalMillis() - nowMillis), () -> sendAnswer(outcome));
+            } else if (reversal.getState() == Reversal.State.FINISHED
+                    || openRequests.getTotalCount() > ReversalLimits.MAX_OPEN_REQUESTS / 2) {
+                // Requests that wait for marks must not keep a new reversal from the ledger.
+                sendAnswer(Reversal.NOT_FINAL);
+            }
+        }
+
+        void expire() {
+            sendAnswer(reversal.getOutcome() == null ? LedgerOutcomes.UNAVAILABLE : Reversal.NOT_FINAL);
+        }
+
+        private void sendAnswer(SettlementOutcome outcome) {
+            if (isAnswered) {
+                return;
+            }
+            isAnswered = true;
+            openRequests.release(client);
+            reversal.removeRequest(this);
+            if (!reversal.hasRequests() && reversal.getState() == Reversal.State.QUEUED) {
+                submitter.cancelReversal(reversal);
+            } else if (!reversal.hasRequests() && reversal.getState() == Reversal.State.WAITING) {
+                completer.cancelFinalityCheck(reversal);
+            }
+            call.setOutcome(index, outcome);
+        }
     }
 }

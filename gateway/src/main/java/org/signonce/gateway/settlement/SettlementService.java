@@ -4,14 +4,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.payment.Authorizer;
+import org.signonce.gateway.payment.FairShareLimiter;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Validation;
@@ -26,7 +27,6 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.CallResult;
 
 /**
  * Serves reversals, refunds and status queries, independently of the transport. Used on the event loop.
@@ -34,14 +34,16 @@ import org.signonce.runtime.rpc.CallResult;
  * <p>Each method passes one outcome per request to its callback, possibly inside the call.
  */
 public final class SettlementService {
+    /** Refunds and status queries that await the ledger. */
+    private static final int MAX_OPEN_REQUESTS = 1024;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final Authorizer authorizer;
     private final Supplier<SigningKey> reversalKey;
     private final LedgerClient ledger;
     private final ReversalService reversals;
-    private final RequestLimiter<PublicKey> orderLimiter;
-    private final RequestLimiter<PublicKey> queryLimiter;
+    private final FairShareLimiter<PublicKey> openRequests = new FairShareLimiter<>();
 
     /** {@code ledger} must make one attempt per call, because clients repeat their requests. */
     public SettlementService(
@@ -50,25 +52,22 @@ public final class SettlementService {
             Authorizer authorizer,
             Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
-            ReversalService reversals,
-            BooleanSupplier isCongested) {
+            ReversalService reversals) {
         this.environment = environment;
         this.networkId = networkId;
         this.authorizer = authorizer;
         this.reversalKey = reversalKey;
         this.ledger = ledger;
         this.reversals = reversals;
-        this.orderLimiter = new RequestLimiter<>(isCongested);
-        this.queryLimiter = new RequestLimiter<>(isCongested);
     }
 
-    /** Refuses each spend that is not of its named tap. All reversals await finality if one of them asks for it. */
+    /** See {@link ReversalService#reverseTaps}. A debt is looked up again, because a repeated request gets a stored outcome. */
     public void reverseTaps(List<NamedReversal> requests, Consumer<List<SettlementOutcome>> callback) {
-        List<@Nullable SettlementOutcome> refusals = new ArrayList<>(requests.size());
-        for (NamedReversal request : requests) {
-            refusals.add(request.matchesSpend() ? null : SettlementOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
-        }
-        RequestLimiter.serveRemaining(requests, refusals, this::submitReversals, callback);
+        List<Spend> spends = requests.stream()
+                .map(named -> named.request().signedSpend().spend())
+                .toList();
+        reversals.reverseTaps(
+                requests, outcomes -> fetchAmounts(spends, outcomes, outcome -> outcome.owedAmount() > 0, callback));
     }
 
     public void refundPayments(List<RefundRequest> requests, Consumer<List<SettlementOutcome>> callback) {
@@ -76,16 +75,15 @@ public final class SettlementService {
                 request -> request.credential().isMerchantWide()
                         ? authorizer.checkPayee(request.credential(), request.spend())
                         : Validation.ofRefusal(RefusalCode.UNAUTHENTICATED);
-        orderLimiter.serveRequests(
-                requests, request -> request.credential().merchant(), check, this::submitRefunds, callback);
+        serveRequests(requests, request -> request.credential().merchant(), check, this::submitRefunds, callback);
     }
 
     public void getPaymentStatuses(List<StatusRequest> requests, Consumer<List<SettlementOutcome>> callback) {
         Function<StatusRequest, Validation> check =
                 request -> authorizer.checkPayee(request.credential(), request.spend());
-        RequestLimiter.Work<StatusRequest> work = (admitted, onAnswered) ->
+        BiConsumer<List<StatusRequest>, Consumer<List<SettlementOutcome>>> work = (admitted, onAnswered) ->
                 fetchStatuses(admitted.stream().map(StatusRequest::spend).toList(), onAnswered);
-        queryLimiter.serveRequests(requests, request -> request.credential().merchant(), check, work, callback);
+        serveRequests(requests, request -> request.credential().merchant(), check, work, callback);
     }
 
     /** Returns whether this gateway can reverse and refund the payments to {@code account}. */
@@ -93,14 +91,36 @@ public final class SettlementService {
         return reversalKey.get().getPublicKey().equals(account.reversalKey());
     }
 
-    private void submitReversals(List<NamedReversal> requests, Consumer<List<SettlementOutcome>> callback) {
-        List<Spend> spends = requests.stream()
-                .map(named -> named.request().signedSpend().spend())
-                .toList();
-        reversals.reversePayments(
-                requests.stream().map(NamedReversal::request).toList(),
-                requests.stream().anyMatch(NamedReversal::awaitsFinality),
-                outcomes -> fetchAmounts(spends, outcomes, callback));
+    /** Runs {@code work} on the requests that pass {@code check} and fit in their merchant's share, and refuses the others. */
+    private <Q> void serveRequests(
+            List<Q> requests,
+            Function<Q, PublicKey> merchants,
+            Function<Q, Validation> check,
+            BiConsumer<List<Q>, Consumer<List<SettlementOutcome>>> work,
+            Consumer<List<SettlementOutcome>> callback) {
+        List<SettlementOutcome> outcomes = new ArrayList<>(
+                Collections.nCopies(requests.size(), SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED)));
+        List<Integer> admittedIndexes = new ArrayList<>();
+        for (int index = 0; index < requests.size(); index++) {
+            Q request = requests.get(index);
+            if (check.apply(request) instanceof Validation.Refused(RefusalCode code)) {
+                outcomes.set(index, SettlementOutcome.ofRefusal(code));
+            } else if (openRequests.tryAcquire(merchants.apply(request), MAX_OPEN_REQUESTS)) {
+                admittedIndexes.add(index);
+            }
+        }
+        if (admittedIndexes.isEmpty()) {
+            callback.accept(outcomes);
+            return;
+        }
+        work.accept(admittedIndexes.stream().map(requests::get).toList(), served -> {
+            for (int position = 0; position < served.size(); position++) {
+                int index = admittedIndexes.get(position);
+                openRequests.release(merchants.apply(requests.get(index)));
+                outcomes.set(index, served.get(position));
+            }
+            callback.accept(outcomes);
+        });
     }
 
     private void submitRefunds(List<RefundRequest> requests, Consumer<List<SettlementOutcome>> callback) {
@@ -111,7 +131,8 @@ public final class SettlementService {
                         operations,
                         result -> fetchAmounts(
                                 spends,
-                                translateResult(result, requests.size(), LedgerOutcomes::fromDecision),
+                                LedgerOutcomes.translateResult(result, requests.size(), LedgerOutcomes::fromDecision),
+                                LedgerOutcomes::ordersRepayment,
                                 callback)));
     }
 
@@ -123,11 +144,14 @@ public final class SettlementService {
                 reversalKey.get());
     }
 
-    /** Adds what is paid back and what is owed to each of {@code outcomes} that orders a repayment. */
+    /** Adds what is paid back and what is owed to each of {@code outcomes} that {@code needsAmounts}. */
     private void fetchAmounts(
-            List<Spend> spends, List<SettlementOutcome> outcomes, Consumer<List<SettlementOutcome>> callback) {
+            List<Spend> spends,
+            List<SettlementOutcome> outcomes,
+            Predicate<SettlementOutcome> needsAmounts,
+            Consumer<List<SettlementOutcome>> callback) {
         List<Integer> indexes = IntStream.range(0, outcomes.size())
-                .filter(index -> LedgerOutcomes.ordersRepayment(outcomes.get(index)))
+                .filter(index -> needsAmounts.test(outcomes.get(index)))
                 .boxed()
                 .toList();
         if (indexes.isEmpty()) {
@@ -145,13 +169,8 @@ public final class SettlementService {
 
     private void fetchStatuses(List<Spend> spends, Consumer<List<SettlementOutcome>> callback) {
         ledger.getSpendDetails(
-                spends, result -> callback.accept(translateResult(result, spends.size(), LedgerOutcomes::fromDetails)));
-    }
-
-    private static <R> List<SettlementOutcome> translateResult(
-            CallResult<List<R>> result, int count, Function<R, SettlementOutcome> translator) {
-        return result instanceof CallResult.Success<List<R>>(List<R> answers)
-                ? answers.stream().map(translator).toList()
-                : Collections.nCopies(count, LedgerOutcomes.UNAVAILABLE);
+                spends,
+                result -> callback.accept(
+                        LedgerOutcomes.translateResult(result, spends.size(), LedgerOutcomes::fromDetails)));
     }
 }

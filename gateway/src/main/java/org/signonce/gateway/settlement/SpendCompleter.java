@@ -1,93 +1,70 @@
 package org.signonce.gateway.settlement;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import org.signonce.client.ledger.LedgerClient;
-import org.signonce.client.receiver.Receiver;
-import org.signonce.gateway.outbox.CertificateStore;
+import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
-import org.signonce.gateway.settlement.CompletionQueue.Task;
-import org.signonce.gateway.settlement.CompletionRound.RetryReason;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.protocol.crypto.Signature;
 import org.signonce.runtime.Environment;
 
 /**
- * Has the guarantors mark reversed spends, and submits the certificates of voided ones, so that the ledger returns their
- * amounts to the owners long before the fallback time. The work is in a replicated outbox, whose entries are merged into
- * rounds.
+ * Takes reversals from STORING to FINISHED: has the guarantors mark their spends, and submits the certificates of voided
+ * ones, so that the ledger returns their amounts to the owners long before the fallback time.
  */
-public final class SpendCompleter implements Outbox.Processor {
-    /** Entries that arrive within this time share a round, whose fixed cost exceeds that of dozens of spends. */
+final class SpendCompleter implements Outbox.Processor {
+    /** Reversals that arrive within this time share a round, whose fixed cost exceeds that of dozens of spends. */
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
-    /** While the window is full, a backlog must not wait that long after a round ends. */
-    private static final Duration FULL_WINDOW_INTERVAL = Duration.ofMillis(25);
-
-    private static final int SPENDS_PER_ROUND = 256;
-    private static final int MAX_ABANDONED_PER_INTERVAL = 1_024;
-
-    /** Anyone can void spends to an account of their own, so such requests are refused behind this many entries. */
-    private static final int MAX_ANONYMOUS_BACKLOG = 128;
-
-    private static final int MAX_REMEMBERED_SPENDS = 1 << 15;
 
     private final Environment environment;
     private final NetworkId networkId;
     private final CompletionRound.Context roundContext;
     private final Outbox outbox;
     private final AdmissionControl admission;
+    private final ReversalTable table;
     private final Map<Integer, CommitteeWorker> workersByCommittee = new HashMap<>();
 
-    /** The newest spends in this process's entries, and whether they are durable. A repeated request adds no entry. */
-    private final SequencedMap<QueuedSpend, Boolean> durabilityBySpend = new LinkedHashMap<>();
+    /** Read one at a time, because a takeover may bring any number. */
+    private final ArrayDeque<OutboxEntry> inheritedEntries = new ArrayDeque<>();
 
-    /** Includes the signature, so that an invalid copy cannot displace a valid one. */
-    private record QueuedSpend(Hash spendId, Signature signature) {
-        QueuedSpend(ReversedSpend spend) {
-            this(spend.signedSpend().id(), spend.signedSpend().signature());
-        }
-    }
+    private int inheritedCount;
 
-    private record LoadedTask(Task task, List<ReversedSpend> spends) {}
-
-    /** {@code ledger} must make one attempt per call. */
-    public SpendCompleter(
-            Environment environment,
+    SpendCompleter(
             NetworkId networkId,
-            Receiver receiver,
-            LedgerClient ledger,
-            CertificateStore certificates,
+            CompletionRound.Context roundContext,
             Outbox outbox,
             AdmissionControl admission,
-            FinalityTracker finality) {
-        this.environment = environment;
+            ReversalTable table) {
+        this.environment = roundContext.environment();
         this.networkId = networkId;
-        this.roundContext = new CompletionRound.Context(
-                environment, receiver, ledger, new LockFetcher(ledger), certificates, finality);
+        this.roundContext = roundContext;
         this.outbox = outbox;
         this.admission = admission;
+        this.table = table;
     }
 
     @Override
     public void processEntry(OutboxEntry entry) {
-        CommitteeWorker worker = workersByCommittee.computeIfAbsent(entry.getRoute(), _ -> new CommitteeWorker());
-        worker.queue.addEntry(entry);
-        worker.scheduleRounds();
+        inheritedEntries.addLast(entry);
+        if (inheritedEntries.size() == 1) {
+            loadInheritedEntry();
+        }
     }
 
     /** A peer would ask the same operators. */
@@ -96,167 +73,204 @@ public final class SpendCompleter implements Outbox.Processor {
         return false;
     }
 
-    boolean isWritable() {
-        return outbox.isWritable();
-    }
-
     /** Returns whether there is capacity for work that anonymous callers ask for, which must not delay reversals. */
     boolean hasSpareCapacity(int committeeId) {
         CommitteeWorker worker = workersByCommittee.get(committeeId);
-        return outbox.isWritable()
-                && !outbox.isHalfFull()
-                && (worker == null || worker.queue.getBacklogCount() < MAX_ANONYMOUS_BACKLOG);
+        return !isSpaceLow() && (worker == null || worker.getBacklogCount() < ReversalLimits.MAX_ANONYMOUS_BACKLOG);
     }
 
-    /** Queues spends whose reversal has a receipt. {@code callback} learns whether all are durable on two gateways. */
-    void addSpends(List<ReversedSpend> spends, Consumer<Boolean> callback) {
-        Map<Integer, List<ReversedSpend>> spendsByCommittee = new TreeMap<>();
-        List<QueuedSpend> added = new ArrayList<>();
-        for (ReversedSpend spend : spends) {
-            QueuedSpend queued = new QueuedSpend(spend);
-            if (!Boolean.TRUE.equals(durabilityBySpend.putIfAbsent(queued, false))) {
-                added.add(queued);
-                spendsByCommittee
-                        .computeIfAbsent(spend.signedSpend().spend().committeeId(), _ -> new ArrayList<>())
-                        .add(spend);
+    /** Stores reversals that have the ledger's receipt, and queues them once they are durable on two gateways. */
+    void storeReversals(List<Reversal> reversals) {
+        Map<Integer, List<Reversal>> reversalsByCommittee = reversals.stream()
+                .collect(Collectors.groupingBy(reversal -> reversal.committeeId, TreeMap::new, Collectors.toList()));
+        for (List<Reversal> group : reversalsByCommittee.values()) {
+            group.stream()
+                    .gather(Gatherers.windowFixed(CompletionBatch.MAX_SPENDS))
+                    .forEach(this::storeBatch);
+        }
+    }
+
+    /** Moves {@code reversal} to WAITING for its first round. */
+    void queueReversal(Reversal reversal) {
+        addToQueue(reversal);
+        reversal.transitionToWaiting();
+    }
+
+    /** Finishes {@code reversal} if it is a finality check that awaits its round. */
+    void cancelFinalityCheck(Reversal reversal) {
+        if (getWorker(reversal).getQueue(reversal).removeFinalityCheck(reversal)) {
+            finishReversal(reversal, false);
+        }
+    }
+
+    private void storeBatch(List<Reversal> reversals) {
+        byte[] payload =
+                new CompletionBatch(reversals.stream().map(Reversal::getSpend).toList()).encode();
+        OutboxEntry entry = outbox.appendRetained(reversals.getFirst().committeeId, payload, isDurable -> {
+            for (Reversal reversal : reversals) {
+                if (isDurable) {
+                    queueReversal(reversal);
+                } else {
+                    reversal.recordOutcome(LedgerOutcomes.UNAVAILABLE);
+                    finishReversal(reversal, false);
+                }
             }
+        });
+        Reversal.StoredBatch batch = new Reversal.StoredBatch(entry);
+        reversals.forEach(reversal -> reversal.transitionToStoring(batch));
+    }
+
+    /** An inherited reversal answers no request, because its entry may have only one copy. */
+    private void loadInheritedEntry() {
+        if (inheritedCount >= ReversalLimits.MAX_REVERSALS) {
+            environment.schedule(ROUND_INTERVAL, this::loadInheritedEntry);
+            return;
         }
-        while (durabilityBySpend.size() > MAX_REMEMBERED_SPENDS) {
-            durabilityBySpend.pollFirstEntry();
-        }
-        appendGroups(spendsByCommittee.values(), isDurable -> {
-            added.forEach(queued -> durabilityBySpend.replace(queued, false, isDurable));
-            callback.accept(isDurable);
+        Reversal.StoredBatch batch = new Reversal.StoredBatch(inheritedEntries.getFirst());
+        readSpends(List.of(batch.entry), spends -> {
+            for (ReversedSpend spend : spends) {
+                addToQueue(Reversal.createInherited(spend, roundContext.ledger().getRouting(), batch));
+            }
+            inheritedCount += spends.size();
+            inheritedEntries.removeFirst();
+            if (!inheritedEntries.isEmpty()) {
+                loadInheritedEntry();
+            }
         });
     }
 
-    /** Appends groups of spends of one committee each. {@code callback} learns whether all of them became durable. */
-    private void appendGroups(Collection<List<ReversedSpend>> groups, Consumer<Boolean> callback) {
-        List<CompletionBatch> batches = groups.stream()
-                .flatMap(group -> group.stream().gather(Gatherers.windowFixed(CompletionBatch.MAX_SPENDS)))
-                .map(CompletionBatch::new)
-                .toList();
-        if (batches.isEmpty()) {
-            callback.accept(true);
+    /** Passes the spends of {@code entries} to {@code callback} in any order, after this call unless there is no entry. */
+    private void readSpends(List<OutboxEntry> entries, Consumer<List<ReversedSpend>> callback) {
+        if (entries.isEmpty()) {
+            callback.accept(List.of());
         }
-        List<Boolean> results = new ArrayList<>();
-        for (CompletionBatch batch : batches) {
-            int committeeId = batch.spends().getFirst().signedSpend().spend().committeeId();
-            outbox.append(committeeId, 0, batch.encode(), isDurable -> {
-                results.add(isDurable);
-                if (results.size() == batches.size()) {
-                    callback.accept(!results.contains(false));
+        List<byte[]> payloads = new ArrayList<>();
+        for (OutboxEntry entry : entries) {
+            outbox.readPayload(entry, payload -> {
+                payloads.add(payload);
+                if (payloads.size() == entries.size()) {
+                    environment.offload(
+                            () -> payloads.stream()
+                                    .flatMap(bytes -> CompletionBatch.CODEC.decode(networkId, bytes).spends().stream())
+                                    .toList(),
+                            callback);
                 }
             });
         }
     }
 
-    private void readSpends(Task task, Consumer<List<ReversedSpend>> callback) {
-        outbox.readPayload(
-                task.entry(),
-                payload -> callback.accept(
-                        CompletionBatch.CODEC.decode(networkId, payload).spends()));
+    private void addToQueue(Reversal reversal) {
+        CommitteeWorker worker = getWorker(reversal);
+        worker.getQueue(reversal).addReversal(reversal);
+        worker.scheduleRounds();
     }
 
-    /** Runs the rounds of one committee, whose outage must not hold up the others. */
+    private void finishReversal(Reversal reversal, boolean isCompleted) {
+        Reversal.StoredBatch batch = reversal.getStoredBatch();
+        if (batch != null && --batch.unfinishedCount == 0) {
+            outbox.release(batch.entry);
+        }
+        inheritedCount -= reversal.isInherited() ? 1 : 0;
+        table.finishReversal(reversal, isCompleted);
+    }
+
+    private boolean isSpaceLow() {
+        return outbox.isHalfFull() || table.isNearlyFull() || inheritedCount >= ReversalLimits.MAX_REVERSALS;
+    }
+
+    private CommitteeWorker getWorker(Reversal reversal) {
+        return workersByCommittee.computeIfAbsent(reversal.committeeId, _ -> new CommitteeWorker());
+    }
+
+    /** Runs the rounds of one committee. A round has one ledger partition, so that neither's outage holds up the others. */
     private final class CommitteeWorker {
-        private final CompletionQueue queue = new CompletionQueue();
+        /** In the order of their turns. */
+        private final SequencedMap<Integer, CompletionQueue> queuesByPartition = new LinkedHashMap<>();
+
         private final CompletionWindow window = new CompletionWindow(environment, admission);
         private boolean isScheduled;
 
+        CompletionQueue getQueue(Reversal reversal) {
+            return queuesByPartition.computeIfAbsent(reversal.ledgerPartition, _ -> new CompletionQueue());
+        }
+
+        int getBacklogCount() {
+            return queuesByPartition.values().stream()
+                    .mapToInt(CompletionQueue::getBacklogCount)
+                    .sum();
+        }
+
         void scheduleRounds() {
-            if (!isScheduled && !queue.isEmpty()) {
+            if (!isScheduled && !queuesByPartition.values().stream().allMatch(CompletionQueue::isEmpty)) {
                 isScheduled = true;
-                environment.schedule(window.getFreeCount() > 0 ? ROUND_INTERVAL : FULL_WINDOW_INTERVAL, () -> {
-                    abandonExpiredTasks();
-                    loadRound(new ArrayList<>(), new ArrayList<>());
+                environment.schedule(window.getFreeCount() > 0 ? ROUND_INTERVAL : ReversalLimits.BATCH_INTERVAL, () -> {
+                    startRounds();
+                    isScheduled = false;
+                    scheduleRounds();
                 });
             }
         }
 
-        /** Reads due entries until they fill a round, starts it, and goes on while there is capacity for another. */
-        private void loadRound(List<LoadedTask> tasks, List<ReversedSpend> spends) {
-            Task task = spends.size() < Math.min(SPENDS_PER_ROUND, window.getFreeCount())
-                            && roundContext.certificates().isWritable()
-                    ? queue.pollTask(environment.getMonotonicMillis())
-                    : null;
-            if (task != null) {
-                readSpends(task, taskSpends -> {
-                    tasks.add(new LoadedTask(task, taskSpends));
-                    spends.addAll(taskSpends);
-                    loadRound(tasks, spends);
-                });
-            } else if (tasks.isEmpty()) {
-                isScheduled = false;
-                scheduleRounds();
-            } else {
-                startRound(tasks, spends);
-                environment.execute(() -> loadRound(new ArrayList<>(), new ArrayList<>()));
+        private void startRounds() {
+            long nowMillis = environment.getMonotonicMillis();
+            for (int partition : List.copyOf(queuesByPartition.keySet())) {
+                CompletionQueue queue = Objects.requireNonNull(queuesByPartition.get(partition));
+                abandonExpiredReversals(queue, nowMillis);
+                queue.releaseProbes(nowMillis);
+                while (roundContext.certificates().isWritable()) {
+                    List<Reversal> reversals =
+                            queue.pollDue(Math.min(ReversalLimits.BATCH_SIZE, window.getFreeCount()));
+                    if (reversals.isEmpty()) {
+                        break;
+                    }
+                    queuesByPartition.putLast(partition, queue);
+                    startRound(reversals);
+                }
             }
         }
 
-        private void startRound(List<LoadedTask> tasks, List<ReversedSpend> spends) {
-            new CompletionRound(
-                            roundContext,
-                            window.acquireSlot(spends.size()),
-                            reasons -> tasks.forEach(task -> finishTask(task, reasons)))
-                    .start(spends);
-        }
-
-        /** Releases the entry, queues it again, or replaces it by what remains of it, with one entry per reason. */
-        private void finishTask(LoadedTask loaded, Map<Hash, RetryReason> retryReasons) {
-            Map<RetryReason, List<ReversedSpend>> remainders = new EnumMap<>(RetryReason.class);
-            for (ReversedSpend spend : loaded.spends) {
-                RetryReason reason = retryReasons.get(spend.signedSpend().id());
-                if (reason != null) {
-                    remainders.computeIfAbsent(reason, _ -> new ArrayList<>()).add(spend);
+        private void startRound(List<Reversal> reversals) {
+            CompletionRound round =
+                    new CompletionRound(roundContext, window.acquireSlot(reversals.size()), this::handleResult);
+            Map<Reversal.Key, ReversedSpend> spendsByKey = new HashMap<>();
+            Set<OutboxEntry> entries = new LinkedHashSet<>();
+            for (Reversal reversal : reversals) {
+                reversal.transitionToVoting();
+                Reversal.StoredBatch batch = reversal.getStoredBatch();
+                if (batch == null) {
+                    spendsByKey.put(reversal.key, reversal.getSpend());
                 } else {
-                    durabilityBySpend.remove(new QueuedSpend(spend));
+                    entries.add(batch.entry);
                 }
             }
-            for (var remainder : remainders.entrySet()) {
-                if (remainder.getValue().size() == loaded.spends.size()) {
-                    retryTask(loaded.task, remainder.getKey());
-                    return;
-                }
-            }
-            if (!remainders.isEmpty() && !outbox.isWritable()) {
-                retryTask(loaded.task, RetryReason.UNANSWERED);
-                return;
-            }
-            queue.recordProgress(loaded.task);
-            appendGroups(remainders.values(), isDurable -> {
-                if (isDurable) {
-                    outbox.release(loaded.task.entry());
-                } else {
-                    retryTask(loaded.task, RetryReason.UNANSWERED);
-                }
+            readSpends(List.copyOf(entries), spends -> {
+                spends.forEach(spend -> spendsByKey.put(new Reversal.Key(spend.signedSpend()), spend));
+                round.start(reversals.stream()
+                        .map(reversal -> new CompletionRound.Item(
+                                reversal, Objects.requireNonNull(spendsByKey.get(reversal.key))))
+                        .toList());
             });
         }
 
-        private void retryTask(Task task, RetryReason reason) {
-            queue.addRetry(task, reason, environment.getMonotonicMillis());
-            scheduleRounds();
+        private void handleResult(Reversal reversal, @Nullable Obstacle obstacle) {
+            Obstacle retryCause = reversal.getStoredBatch() == null ? null : obstacle;
+            getQueue(reversal).recordResult(reversal, retryCause, environment.getMonotonicMillis());
+            if (retryCause == null) {
+                finishReversal(reversal, reversal.isMarked());
+            } else {
+                reversal.transitionToWaiting();
+                scheduleRounds();
+            }
         }
 
         /**
-         * Races during an operator's outage must not fill the outbox, which would block every honest reversal. The owner's
-         * wallet can ask for the completion again.
+         * Races during an operator's outage must not fill the outbox or the table, which would block every honest reversal.
+         * The owner's wallet can ask for the completion again.
          */
-        private void abandonExpiredTasks() {
-            for (int count = 0; count < MAX_ABANDONED_PER_INTERVAL; count++) {
-                Task task = queue.pollExpiredTask(environment.getMonotonicMillis(), outbox.isHalfFull());
-                if (task == null) {
-                    return;
-                }
-                OutboxEntry entry = task.entry();
-                readSpends(task, spends -> {
-                    roundContext
-                            .getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE)
-                            .add(spends.size());
-                    spends.forEach(spend -> durabilityBySpend.remove(new QueuedSpend(spend)));
-                    outbox.release(entry);
-                });
+        private void abandonExpiredReversals(CompletionQueue queue, long nowMillis) {
+            for (Reversal reversal : queue.pollExpired(nowMillis, isSpaceLow(), ReversalLimits.MAX_OPEN_REQUESTS)) {
+                roundContext.getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE).increment();
+                finishReversal(reversal, false);
             }
         }
     }

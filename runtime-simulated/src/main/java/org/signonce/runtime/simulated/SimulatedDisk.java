@@ -24,6 +24,12 @@ public final class SimulatedDisk implements Disk {
     private boolean isNextSyncFailing;
     private boolean isSyncIgnored;
     private long syncCount;
+    private long reportedCapacityBytes = Long.MAX_VALUE;
+
+    /** Affects only {@link #getFreeBytes}. */
+    public void setReportedCapacityBytes(long byteCount) {
+        reportedCapacityBytes = byteCount;
+    }
 
     /** While full, a write stores half of its bytes and fails. */
     public void setFull(boolean isFull) {
@@ -120,6 +126,16 @@ public final class SimulatedDisk implements Disk {
         countOperation();
         unsyncedEntries.forEach(change -> change.accept(durableFiles));
         unsyncedEntries.clear();
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return Math.max(
+                0,
+                reportedCapacityBytes
+                        - visibleFiles.values().stream()
+                                .mapToLong(SimulatedFile::getSize)
+                                .sum());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.signonce.runtime.production;
 
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -106,6 +107,12 @@ final class LocalDisk implements Disk, Closeable {
     @Override
     public void syncDirectory() throws IOException {
         AtomicFiles.syncPath(directory);
+    }
+
+    @Override
+    public long getFreeBytes() {
+        File file = directory.toFile();
+        return file.getTotalSpace() == 0 ? Long.MAX_VALUE : file.getUsableSpace();
     }
 
     /** Closes all files and releases the lock. */

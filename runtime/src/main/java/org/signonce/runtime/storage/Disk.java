@@ -23,4 +23,7 @@ public interface Disk {
     void delete(String fileName) throws IOException;
 
     void syncDirectory() throws IOException;
+
+    /** Returns an estimate of the bytes that can still be written, or {@link Long#MAX_VALUE} if there is none. */
+    long getFreeBytes();
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.signonce.client.Invoice;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.Payment;
@@ -115,10 +116,8 @@ final class DirectTerminal implements PointOfSale {
     /** Repeats an accepted payment at any gateway. Its own settlement must not make it look like a double spend. */
     void repeatAcceptedPayment(VoteMonitor votes) {
         List<Sale> accepted = merchant.listAcceptedSales();
-        // A guarantor whose clock steps may forget the spend's ID early, and an erratic one refuses with any code.
-        if (accepted.isEmpty()
-                || testbed.scenario.faults().contains(FaultKind.CLOCK_STEP)
-                || testbed.scenario.operators().behavior() == NetworkScenario.Behavior.ERRATIC) {
+        // An erratic guarantor refuses with any code.
+        if (accepted.isEmpty() || testbed.scenario.operators().behavior() == NetworkScenario.Behavior.ERRATIC) {
             return;
         }
         Sale sale = testbed.drawElement(accepted);
@@ -132,7 +131,34 @@ final class DirectTerminal implements PointOfSale {
             testbed.require(
                     !DOUBLE_SPEND_CODES.contains(outcome.refusal())
                             || votes.listRequestedSpends().stream().anyMatch(sale.spend::conflictsWith),
-                    () -> "P4: the repetition of %s got %s".formatted(sale, outcome));
+                    () -> Rule.ACCEPTED_RETRY.describeViolation("the repetition of %s got %s", sale, outcome));
+        });
+    }
+
+    /** Once a payment is accepted, sends another spend for its invoice to the same group. Both are then reversed. */
+    void payInvoiceTwice(CheaterWallet wallet) {
+        Invoice invoice = createInvoice(1);
+        Supplier<Payment> signPayment =
+                () -> wallet.signPayment(List.of(wallet.allocateCoins(wallet.getLastingLock(), 1)), invoice);
+        List<Endpoint> group =
+                testbed.drawElement(testbed.directory.gatewayGroups()).members();
+        Payment first = signPayment.get();
+        openTapCount++;
+        submitPayment(testbed.drawElement(group), first, firstOutcome -> {
+            reversePayment(first, _ -> {});
+            if (!firstOutcome.isAccepted()) {
+                openTapCount--;
+                return;
+            }
+            Payment second = signPayment.get();
+            submitPayment(testbed.drawElement(group), second, outcome -> {
+                testbed.counters.increment("reused_payment_id", outcome.status());
+                testbed.require(
+                        !outcome.isAccepted(),
+                        () -> Rule.UNIQUE_PAYMENT_ID.describeViolation(
+                                "spends %s and %s were both accepted", first.id(), second.id()));
+                reversePayment(second, _ -> openTapCount--);
+            });
         });
     }
 

@@ -20,6 +20,12 @@ enum Rule {
     NAMED_REVERSAL,
     /** Below 2k - n colluders, no gateway accepts a payment after the final answer to its reversal. */
     FINAL_REVERSAL,
+    /** A mark is a bit of its spend's record, and no lock of its own, once an operator's nodes have reached one another. */
+    BOUNDED_MARKS,
+    /** The retry of an accepted payment gets no final refusal, even if the ledger does not answer. */
+    ACCEPTED_RETRY,
+    /** A gateway group accepts one spend for each payment ID. */
+    UNIQUE_PAYMENT_ID,
     /** Live locks pay every coin of a certificate that no earlier certificate consumed. */
     PARTIAL_PAYMENT,
     /** Bonds pay the claims of accepted payments before all others. */

@@ -26,7 +26,7 @@ import org.signonce.protocol.rpc.Method;
  * Finds the decoders on the class path by reflection, so a new one is tested without being listed: both codecs of each
  * {@link Method} constant, each {@link Codec} constant, and each static method that takes only a {@link ByteReader}.
  */
-final class DecoderCatalog {
+public final class DecoderCatalog {
     /** This package has no decoder, and its fields cannot be listed without the Vector API, which the simulator's JVM lacks. */
     private static final String VECTOR_API_PACKAGE = "org/signonce/ed25519/";
 
@@ -49,7 +49,7 @@ final class DecoderCatalog {
         return decoders;
     }
 
-    static List<Method<?, ?>> findMethods() {
+    public static List<Method<?, ?>> findMethods() {
         return listClasses().stream()
                 .flatMap(type -> findConstants(type).values().stream())
                 .filter(Method.class::isInstance)

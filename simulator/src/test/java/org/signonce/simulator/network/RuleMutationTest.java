@@ -3,17 +3,22 @@ package org.signonce.simulator.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.gateway.group.PaymentIdClaims;
+import org.signonce.guarantor.member.RecordFormatGate;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.api.ledger.AccountDetails;
@@ -29,10 +34,12 @@ import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Handler;
+import org.signonce.simulator.fuzz.DecoderCatalog;
 import org.signonce.simulator.guarantor.Decorators;
 
 /** Shows that the monitor of each rule can fail: with a defect in the nodes' network, some seed violates that rule. */
@@ -80,6 +87,9 @@ class RuleMutationTest {
                         testbed -> approveWithoutEffect(testbed, Operation.RevokeReversalKey.class::isInstance));
             case NAMED_REVERSAL -> new Mutant(HONEST, RuleMutationTest::ignoreNamedTap);
             case FINAL_REVERSAL -> new Mutant(HONEST, RuleMutationTest::voteWithoutMarking);
+            case BOUNDED_MARKS -> new Mutant(HONEST, RuleMutationTest::disableMarkBits);
+            case ACCEPTED_RETRY -> new Mutant(HONEST, RuleMutationTest::nameAnotherSpendForARetry);
+            case UNIQUE_PAYMENT_ID -> new Mutant(HONEST, RuleMutationTest::acknowledgeWithoutThePaymentIdCheck);
             case PARTIAL_PAYMENT -> new Mutant(EQUIVOCATING, testbed -> withholdLockPayments(testbed, Outcome.CLAIMED));
             case CLAIM_RANK -> new Mutant(EQUIVOCATING, RuleMutationTest::hideAcquirerIdentity);
             case STORED_CONVICTIONS -> new Mutant(EQUIVOCATING, RuleMutationTest::hideConvictions);
@@ -177,6 +187,43 @@ class RuleMutationTest {
                     _ -> (caller, request, responder) ->
                             voteHandlers.getFirst().handle(caller, request.voteRequest(), responder));
         };
+    }
+
+    private static void disableMarkBits(Testbed testbed) {
+        testbed.simulation.getNetwork().dropMessages(message -> message.hasMethod(RecordFormatGate.GET_MARK_BIT_STATE));
+    }
+
+    /** Guarantors take their own record of a spend for another one, and gateways get no answer to their lookups. */
+    private static void nameAnotherSpendForARetry(Testbed testbed) {
+        testbed.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.GET_SPEND_DETAILS)
+                        && message.source().organization().equals(Testbed.ACQUIRER));
+        wrapHandler(testbed, GuarantorMethods.VOTE, handler -> {
+            Set<Hash> seenIds = new HashSet<>();
+            return (caller, request, responder) -> {
+                if (request.payments().size() != 1
+                        || seenIds.add(request.payments().getFirst().id())) {
+                    handler.handle(caller, request, responder);
+                } else {
+                    responder.respond(VoteResponse.sign(
+                            testbed.networkId,
+                            testbed.operatorKeys.getFirst(),
+                            List.of(request.payments().getFirst().id()),
+                            List.of(new VoteRefusal(0, RefusalCode.CONFLICT, Hash.ZERO)),
+                            null));
+                }
+            };
+        });
+    }
+
+    @SuppressWarnings("unchecked")
+    private static void acknowledgeWithoutThePaymentIdCheck(Testbed testbed) {
+        Method<?, ?> replicate = DecoderCatalog.findMethods().stream()
+                .filter(method -> method.name().equals("gateway.replicate_payments"))
+                .findFirst()
+                .orElseThrow();
+        rewriteResponses(testbed, (Method<?, PaymentIdClaims>) replicate, _ -> PaymentIdClaims.NONE);
     }
 
     private static void hideAcquirerIdentity(Testbed testbed) {

@@ -5,11 +5,15 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.testkit.workload.CheatingSpec;
 
-/** A terminal obtains the final reversal of a payment, and then submits that payment to every gateway. */
+/**
+ * A terminal obtains the final reversal of a payment, and then submits that payment to every gateway. Before that, it
+ * repeats an accepted payment and reuses its payment ID.
+ */
 final class ResubmissionScenario extends PeriodicScenario {
     private static final int MAX_REVERSAL_REQUESTS = 600;
     private static final long RETRY_DELAY_MILLIS = 200;
@@ -38,11 +42,12 @@ final class ResubmissionScenario extends PeriodicScenario {
     @Override
     Attack createAttack(Attacker attacker) throws InterruptedException {
         CoinPool pool = CoinPool.fundLastingLocks(attacker, 1);
-        return _ -> runAttempt(attacker, attacker.getTerminal().signPayment(pool.allocateCoins()));
+        return _ -> runAttempt(attacker, pool);
     }
 
-    private static void runAttempt(Attacker attacker, Payment payment) throws InterruptedException {
+    private static void runAttempt(Attacker attacker, CoinPool pool) throws InterruptedException {
         TargetTerminal terminal = attacker.getTerminal();
+        Payment payment = terminal.signPayment(pool.allocateCoins());
         Stage stage = STAGES.get(attacker.getRandom().nextInt(STAGES.size()));
         int gatewayOffset = attacker.getRandom().nextInt(terminal.countGateways());
         CompletableFuture<?> submission = switch (stage) {
@@ -52,8 +57,13 @@ final class ResubmissionScenario extends PeriodicScenario {
                         payment, attacker.getResponsiveMask(payment.spend().committeeId())));
             case IN_FLIGHT, ACCEPTED -> terminal.submitAtGateway(payment, gatewayOffset);
         };
-        if (stage == Stage.ACCEPTED) {
-            Attacker.awaitResult(submission);
+        if (stage == Stage.ACCEPTED
+                && Attacker.awaitResult(submission) instanceof PaymentOutcome outcome
+                && outcome.isAccepted()) {
+            Payment second = pool.allocateCoins()
+                    .signPayment(payment.spend().payee(), payment.spend().paymentId());
+            reusePaymentId(attacker, second, gatewayOffset);
+            retryPayment(attacker, payment);
         }
         reverseFinally(attacker, payment, gatewayOffset + attacker.getRandom().nextInt(2));
         submitToAllGateways(attacker, payment);
@@ -62,6 +72,33 @@ final class ResubmissionScenario extends PeriodicScenario {
         submitToAllGateways(attacker, payment);
         attacker.addCount("resubmissions", 1);
         attacker.addCount("resubmissions.stage." + stage.name().toLowerCase(Locale.ROOT), 1);
+    }
+
+    private static void reusePaymentId(Attacker attacker, Payment second, int firstOffset) throws InterruptedException {
+        int groupSize = attacker.getContext()
+                .getDirectory()
+                .gatewayGroups()
+                .getFirst()
+                .members()
+                .size();
+        int offset =
+                firstOffset - firstOffset % groupSize + attacker.getRandom().nextInt(groupSize);
+        PaymentOutcome outcome = Attacker.awaitResult(attacker.getTerminal().submitAtGateway(second, offset));
+        attacker.getHistory().recordInvalidRequest("a second spend for an accepted payment ID", outcome.isAccepted());
+        attacker.countOutcome("resubmissions.reused_payment_id", outcome);
+        reverseFinally(attacker, second, offset);
+    }
+
+    private static void retryPayment(Attacker attacker, Payment accepted) throws InterruptedException {
+        TargetTerminal terminal = attacker.getTerminal();
+        long sendTimeMillis = System.currentTimeMillis();
+        PaymentOutcome outcome = Attacker.awaitResult(
+                terminal.submitAtGateway(accepted, attacker.getRandom().nextInt(terminal.countGateways())));
+        attacker.countOutcome("resubmissions.retry", outcome);
+        RefusalCode refusal = outcome.refusal();
+        if (refusal != null && !refusal.isRetryable()) {
+            attacker.getHistory().recordRefusedRetry(accepted.spend().encode(), sendTimeMillis);
+        }
     }
 
     private static void reverseFinally(Attacker attacker, Payment payment, int firstOffset)

@@ -114,6 +114,11 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
+    public long getFreeBytes() {
+        return delegate.getFreeBytes();
+    }
+
+    @Override
     public String toString() {
         return delegate.toString();
     }

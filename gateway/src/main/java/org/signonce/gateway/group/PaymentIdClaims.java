@@ -1,0 +1,28 @@
+package org.signonce.gateway.group;
+
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+
+/**
+ * Assignments of payment IDs to spends.
+ *
+ * @param keysAndValues the fingerprint of each payee and payment ID, followed by that of its spend
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record PaymentIdClaims(long[] keysAndValues) implements Encodable {
+    public static final PaymentIdClaims NONE = new PaymentIdClaims(new long[0]);
+
+    public static PaymentIdClaims readFrom(ByteReader reader) {
+        return new PaymentIdClaims(FingerprintMessage.readPage(reader));
+    }
+
+    public boolean isEmpty() {
+        return keysAndValues.length == 0;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        FingerprintMessage.writePage(writer, keysAndValues);
+    }
+}

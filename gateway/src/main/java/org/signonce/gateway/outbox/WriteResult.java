@@ -1,0 +1,11 @@
+package org.signonce.gateway.outbox;
+
+import org.signonce.gateway.group.PaymentIdClaims;
+
+/**
+ * How the write of a new record ended.
+ *
+ * @param isDurable whether the record is durable on two gateways
+ * @param conflicts the assignments that contradict its claims; if there are any, the record is discarded
+ */
+record WriteResult(boolean isDurable, PaymentIdClaims conflicts) {}

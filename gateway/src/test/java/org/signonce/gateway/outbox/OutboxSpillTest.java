@@ -1,0 +1,237 @@
+package org.signonce.gateway.outbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.group.GroupMembership;
+import org.signonce.gateway.group.PaymentIdClaims;
+import org.signonce.gateway.group.RecentSpends;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+import org.signonce.runtime.simulated.Simulation;
+
+/** Three outboxes whose backlog is far larger than their index, with a processor that stands for the ledger. */
+class OutboxSpillTest {
+    private static final int INDEX_CAPACITY = 32;
+    private static final int BACKLOG_COUNT = 3_000;
+    private static final int PAYLOAD_BYTES = 1_000;
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    private final NetworkId networkId = new NetworkId(Hash.ZERO);
+    private final List<Member> members = new ArrayList<>();
+    private final Set<Integer> durableNumbers = new HashSet<>();
+    private final List<Integer> processedNumbers = new ArrayList<>();
+    private Simulation simulation;
+    private boolean isLedgerUp;
+    private int nextNumber;
+
+    /** One gateway. It fails the test if it is given more entries than its index may hold. */
+    private final class Member implements Outbox.Processor {
+        final SimulatedMachine machine;
+        final List<OutboxEntry> entries = new ArrayList<>();
+        Environment environment;
+        Outbox outbox;
+        boolean isCutOff;
+
+        Member(int index) {
+            machine = simulation.addMachine(new Endpoint("acquirer", "gateway-" + index, 7000));
+        }
+
+        void restart(boolean isDiskLost) {
+            machine.losePower();
+            if (isDiskLost) {
+                machine.replaceDisk(new SimulatedDisk());
+                Outbox.initialize(machine.boot().getStorage(), OutboxKind.CERTIFICATES);
+                machine.kill();
+            }
+            environment = machine.boot();
+            entries.clear();
+            var membership = new GroupMembership(
+                    members.stream().map(member -> member.machine.getEndpoint()).toList(), members.indexOf(this));
+            outbox = new Outbox(
+                    environment,
+                    networkId,
+                    GatewayConfig.DEFAULTS,
+                    OutboxKind.CERTIFICATES,
+                    membership.listPeers(),
+                    new RecentSpends(environment, networkId, membership, 1),
+                    INDEX_CAPACITY);
+            outbox.start(this);
+            submitEntries();
+        }
+
+        @Override
+        public void processEntry(OutboxEntry entry) {
+            entries.add(entry);
+            assertThat(entries).hasSizeLessThanOrEqualTo(INDEX_CAPACITY);
+        }
+
+        @Override
+        public boolean isStalled() {
+            return !isLedgerUp || isCutOff;
+        }
+
+        private void submitEntries() {
+            while (!isStalled() && !entries.isEmpty()) {
+                OutboxEntry entry = entries.removeLast();
+                outbox.readPayload(entry, payload -> {
+                    processedNumbers.add(ByteBuffer.wrap(payload).getInt());
+                    outbox.release(entry);
+                });
+            }
+            environment.schedule(Duration.ofMillis(10), this::submitEntries);
+        }
+    }
+
+    @Test
+    void backlogDrainsUnderLoadAndFreesTheDisk() {
+        startGroup(1);
+        appendRecords(BACKLOG_COUNT, 2);
+        assertThat(durableNumbers).hasSize(BACKLOG_COUNT);
+        assertThat(members).allMatch(member -> member.outbox.getBacklogAgeMillis(0) > 5_000);
+
+        isLedgerUp = true;
+        appendRecords(2_000, 20);
+
+        assertThat(members).allMatch(member -> member.outbox.getEntryCount() < INDEX_CAPACITY);
+        assertDrained();
+        assertThat(processedNumbers).hasSizeLessThan(nextNumber + 10 * INDEX_CAPACITY);
+        members.forEach(member -> member.restart(false));
+        assertThat(members).allMatch(member -> member.outbox.getEntryCount() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartsKeepOneCopyOfEachRecordPerMember(boolean isDiskLost) {
+        startGroup(2);
+        appendRecords(BACKLOG_COUNT, 2);
+
+        for (int step = 0; step < 6; step++) {
+            members.get(step % 3).restart(isDiskLost);
+            awaitRebuilt();
+        }
+
+        assertThat(members).allMatch(member -> member.outbox.getEntryCount() == BACKLOG_COUNT);
+        assertDrained();
+    }
+
+    @Test
+    void peersProcessTheSpilledRecordsOfAMemberThatIsCutOff() {
+        startGroup(3);
+        appendRecords(BACKLOG_COUNT, 2);
+
+        members.getFirst().isCutOff = true;
+        isLedgerUp = true;
+
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(new HashSet<>(processedNumbers)).isEqualTo(durableNumbers);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void spilledRecordWithAContradictedClaimIsNeverProcessed(boolean restarts) {
+        startGroup(4);
+        appendRecords(10 * INDEX_CAPACITY, 2);
+        appendRecord(members.get(0), new PaymentIdClaims(new long[] {1, 3}));
+        appendRecords(10, 2);
+        int discardedNumber = nextNumber;
+        appendRecord(members.get(2), new PaymentIdClaims(new long[] {1, 5}));
+        appendRecords(10, 2);
+
+        if (restarts) {
+            members.forEach(member -> member.restart(false));
+        }
+
+        assertDrained();
+        assertThat(processedNumbers).doesNotContain(discardedNumber);
+    }
+
+    @Test
+    void refusesBeforeTheDiskIsFullAndResumesAfterTheDrain() {
+        startGroup(5);
+        members.forEach(member -> member.machine.getDisk().setReportedCapacityBytes(1_000_000));
+
+        appendRecords(BACKLOG_COUNT, 2);
+
+        assertThat(durableNumbers).hasSizeBetween(500, 1_500);
+        assertThat(members)
+                .allMatch(member ->
+                        !member.outbox.isWritable() && member.machine.getDisk().getFreeBytes() > 0);
+        assertDrained();
+        assertThat(members).allMatch(member -> member.outbox.isWritable());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 11, 12, 13, 14, 15, 16, 17})
+    void randomFaultsLoseNoDurableRecord(long seed) {
+        startGroup(seed);
+        RandomGenerator random = simulation.getRandom();
+        simulation.getNetwork().setLossProbability(0.02);
+        simulation.getNetwork().setDuplicateProbability(0.05);
+        for (int step = 0; step < 30; step++) {
+            isLedgerUp = random.nextInt(3) == 0;
+            appendRecords(random.nextInt(200), 1 + random.nextInt(10));
+            members.forEach(member -> appendRecord(member, PaymentIdClaims.NONE));
+            members.get(random.nextInt(3)).restart(random.nextBoolean());
+            awaitRebuilt();
+        }
+        simulation.getNetwork().setLossProbability(0);
+
+        assertDrained();
+    }
+
+    private void startGroup(long seed) {
+        simulation = new Simulation(seed, networkId);
+        IntStream.range(0, 3).forEach(index -> members.add(new Member(index)));
+        members.forEach(member -> member.restart(true));
+        simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    private void appendRecords(int recordCount, int intervalMillis) {
+        for (int index = 0; index < recordCount; index++) {
+            appendRecord(members.get(index % 3), PaymentIdClaims.NONE);
+            simulation.runFor(Duration.ofMillis(intervalMillis));
+        }
+        simulation.runFor(Duration.ofMillis(100));
+    }
+
+    private void appendRecord(Member member, PaymentIdClaims claims) {
+        int number = nextNumber++;
+        if (member.outbox.isWritable()) {
+            member.outbox.append(
+                    0, 0, ByteBuffer.allocate(PAYLOAD_BYTES).putInt(number).array(), claims, result -> {
+                        if (result.isDurable()) {
+                            durableNumbers.add(number);
+                        }
+                    });
+        }
+    }
+
+    private void awaitRebuilt() {
+        simulation.runUntil(() -> members.stream().allMatch(member -> member.outbox.isRebuilt()), TIMEOUT);
+    }
+
+    private void assertDrained() {
+        isLedgerUp = true;
+        simulation.runUntil(() -> members.stream().allMatch(member -> member.outbox.getEntryCount() == 0), TIMEOUT);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(new HashSet<>(processedNumbers).containsAll(durableNumbers))
+                .as("every durable record is processed")
+                .isTrue();
+    }
+}
