@@ -171,6 +171,7 @@ public final class GatewayNode implements Node {
         certificateOutbox.start(
                 new CertificateSubmitter(environment, directory, ledger, certificateOutbox, recentSpends));
         reversalService.start();
+        Outbox.refuseRetiredMethods(environment.getNetwork());
         receiver.start();
         directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
         new GatewayRpcServer(environment, config, payments, reversalService, settlements, receiver.getTimeBound())

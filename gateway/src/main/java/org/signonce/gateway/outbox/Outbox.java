@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.group.PaymentIdClaims;
 import org.signonce.gateway.group.RecentSpends;
+import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.Endpoint;
@@ -102,6 +105,25 @@ public final class Outbox {
     public static void initialize(Storage storage, OutboxKind kind) {
         OutboxRebuilder.initialize(storage, kind);
         storage.createLog(kind.getLogName()).close(() -> {});
+    }
+
+    /** Fails the retired copy methods. Their caller would take {@code UNKNOWN_METHOD} as a complete copy. */
+    public static void refuseRetiredMethods(Network network) {
+        Codec<Empty> ignoredRequest = new Codec<>((_, _) -> {}, reader -> {
+            reader.skip(reader.getRemaining());
+            return Empty.INSTANCE;
+        });
+        for (int methodId : List.of(414, 415)) {
+            network.register(
+                    new Method<>(
+                            methodId,
+                            "gateway.retired_" + methodId,
+                            Access.SAME_ORGANIZATION,
+                            ignoredRequest,
+                            Empty.CODEC),
+                    (_, _, responder) ->
+                            responder.fail(ErrorCode.UNAVAILABLE, "upgrade the calling gateway to copy this outbox"));
+        }
     }
 
     /** Recovers the log, copies what it lacks from the peers, serves the peers and starts the heartbeats. */

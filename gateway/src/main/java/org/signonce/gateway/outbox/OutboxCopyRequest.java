@@ -11,8 +11,7 @@ import org.signonce.protocol.codec.Encodable;
  * @param heldIds some of the IDs that the caller holds
  */
 record OutboxCopyRequest(long incarnation, long startPosition, RecordIdSet heldIds) implements Encodable {
-    /** Version 1 listed records in order of ID. Each version rejects the other, so no caller takes a copy as complete. */
-    private static final int VERSION = 2;
+    private static final int VERSION = 1;
 
     static OutboxCopyRequest readFrom(ByteReader reader) {
         reader.expectVersion("outbox copy request", VERSION);

@@ -8,9 +8,9 @@ import org.signonce.protocol.rpc.Method;
 /** The outboxes of a gateway. Each has its own log, so that long-lived work in one does not retain the other's. */
 public enum OutboxKind {
     /** Certificate bundles that await the ledger's receipt. The route is the ledger partition. */
-    CERTIFICATES("certificates", 410, 414, 1 << 16),
+    CERTIFICATES("certificates", 410, 419, 1 << 16),
     /** Reversed payments that await a quorum. The route is the committee ID. The index holds all that a group admits. */
-    COMPLETIONS("completions", 412, 415, 1 << 20);
+    COMPLETIONS("completions", 412, 420, 1 << 20);
 
     private final String logName;
     private final int firstMethodId;
@@ -43,7 +43,7 @@ public enum OutboxKind {
 
     Method<OutboxCopyRequest, OutboxCopyPage> createCopyMethod() {
         return createMethod(
-                copyMethodId, "copy", Codec.of(OutboxCopyRequest::readFrom), Codec.of(OutboxCopyPage::readFrom));
+                copyMethodId, "scan", Codec.of(OutboxCopyRequest::readFrom), Codec.of(OutboxCopyPage::readFrom));
     }
 
     private <Q, R> Method<Q, R> createMethod(int id, String verb, Codec<Q> requestCodec, Codec<R> responseCodec) {
