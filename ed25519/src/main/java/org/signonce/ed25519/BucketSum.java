@@ -26,6 +26,8 @@ final class BucketSum {
     private static final int BUCKET_COST = 18;
 
     private final Terms terms;
+    private final SinglePointDoubler doubler = new SinglePointDoubler();
+    private final VectorPoint result = new VectorPoint();
     private final VectorPoint total = new VectorPoint();
     private final VectorPoint running = new VectorPoint();
     private final VectorPoint partialSum = new VectorPoint();
@@ -60,15 +62,24 @@ final class BucketSum {
             termIndexes[1 + position] = Terms.getKeyTerm(signatureIndexes[position]);
             termIndexes[1 + count + position] = Terms.getCommitmentTerm(signatureIndexes[position]);
         }
-        total.setIdentity();
+        result.setIdentity();
         addHalf(Scalars.SHORT_BITS, 1 + count);
-        total.doubleRepeatedly(Scalars.SHORT_BITS - LANE_BITS);
         addHalf(0, 1 + 2 * count);
-        total.sumLanes(LANE_BITS, running);
-        return (total.getSmallOrderLanes() & 1) == 1;
+        return (result.getSmallOrderLanes() & 1) == 1;
     }
 
+    /** Multiplies lane 0 of {@link #result} by 2^128 and adds the sum of one half. */
     private void addHalf(int firstBit, int termCount) {
+        computeLaneTotals(firstBit, termCount);
+        for (int lane = LANES - 1; lane >= 0; lane--) {
+            doubler.doubleFirstLane(result, LANE_BITS);
+            partialSum.copyLane(0, total, lane);
+            result.addPoint(partialSum.prepareAddend());
+        }
+    }
+
+    private void computeLaneTotals(int firstBit, int termCount) {
+        total.setIdentity();
         int passCount = choosePassCount(termCount);
         for (int pass = passCount - 1; pass >= 0; pass--) {
             int lowBit = LANE_BITS * pass / passCount;
@@ -140,7 +151,7 @@ final class BucketSum {
         for (int lanes = finishedLanes[step]; lanes != 0; lanes &= lanes - 1) {
             int lane = Integer.numberOfTrailingZeros(lanes);
             do {
-                running.saveLane(lane, partialSums[--nextMagnitudes[lane]], lane);
+                running.saveLane(lane, partialSums[--nextMagnitudes[lane]]);
             } while (nextMagnitudes[lane] > 0 && endSteps[lane][nextMagnitudes[lane]] == step);
         }
     }

@@ -33,7 +33,7 @@ public final class FixedKeyVerifier {
                 Scalars.reduce(
                         hasher.computeChallenge(entry.getCommitment(), entry.getKeyPoint(), entry.getMessage())));
         addMultiple(NEGATED_BASE_TABLE, Scalars.parse(entry.getScalar()));
-        total.sumLanes(0, buffer);
+        total.sumLanes(buffer);
         total.addPoint(commitment.point.prepareAddend());
         return (total.getSmallOrderLanes() & 1) == 1;
     }

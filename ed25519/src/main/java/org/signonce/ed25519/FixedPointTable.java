@@ -26,7 +26,7 @@ public final class FixedPointTable {
         VectorPoint multiples = new VectorPoint();
         for (int firstWindow = 0; firstWindow < windowCount; firstWindow += LANES) {
             for (int lane = 0; lane < LANES; lane++) {
-                point.saveLane(lane, saved, lane);
+                point.saveLane(lane, saved);
                 point.doubleRepeatedly(windowBits);
             }
             units.restoreLanes(saved);

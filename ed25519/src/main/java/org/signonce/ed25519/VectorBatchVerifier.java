@@ -20,9 +20,6 @@ public final class VectorBatchVerifier {
     /** The points of this many signatures (400 kB) fit in a second-level cache. */
     public static final int MAX_BATCH_SIZE = 1024;
 
-    /** Up to this size, one equation per lane costs no more than one for the whole batch. */
-    private static final int MAX_SMALL_BATCH_SIZE = LANES;
-
     /** The weight of the latest batch in {@link #failureRate}. */
     private static final double FAILURE_SMOOTHING = 0.125;
 
@@ -97,9 +94,7 @@ public final class VectorBatchVerifier {
         boolean[] valid = new boolean[signatureCount];
         // The equation of the whole batch costs half as much as those of the groups, so it pays if it holds half the
         // time.
-        if (undecidedCount > MAX_SMALL_BATCH_SIZE
-                && failureRate < 0.5
-                && bucketSum.checkEquation(undecided, undecidedCount)) {
+        if (undecidedCount > 0 && failureRate < 0.5 && bucketSum.checkEquation(undecided, undecidedCount)) {
             while (undecidedCount > 0) {
                 valid[undecided[--undecidedCount]] = true;
             }

@@ -24,6 +24,7 @@ final class VectorField {
 
     static final int LANES = SPECIES.length();
     static final int LIMBS = 6;
+    static final int MIXED_LANES = 4;
 
     /** 2^255 = 19 in this field, so a term past the top limb wraps around with this factor. */
     private static final DoubleVector WRAP = DoubleVector.broadcast(SPECIES, 19 * 0x1p-255);
@@ -83,6 +84,23 @@ final class VectorField {
             DoubleVector rightLimb = DoubleVector.fromArray(SPECIES, right, index);
             leftLimb.add(rightLimb).intoArray(sum, index);
             leftLimb.sub(rightLimb).intoArray(difference, index);
+        }
+    }
+
+    /**
+     * Sets lane j of {@code result} to the sum of lane i of {@code value} times {@code matrix[i * LANES + j]}, over the first
+     * {@link #MIXED_LANES} lanes i. The coefficients are small integers.
+     */
+    static void mixLanes(double[] result, double[] value, double[] matrix) {
+        DoubleVector row0 = DoubleVector.fromArray(SPECIES, matrix, 0);
+        DoubleVector row1 = DoubleVector.fromArray(SPECIES, matrix, LANES);
+        DoubleVector row2 = DoubleVector.fromArray(SPECIES, matrix, 2 * LANES);
+        DoubleVector row3 = DoubleVector.fromArray(SPECIES, matrix, 3 * LANES);
+        for (int index = 0; index < LIMBS * LANES; index += LANES) {
+            DoubleVector lower = row0.fma(DoubleVector.broadcast(SPECIES, value[index]), row1.mul(value[index + 1]));
+            DoubleVector upper =
+                    row2.fma(DoubleVector.broadcast(SPECIES, value[index + 2]), row3.mul(value[index + 3]));
+            lower.add(upper).intoArray(result, index);
         }
     }
 

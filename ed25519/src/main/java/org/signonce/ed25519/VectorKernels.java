@@ -18,6 +18,11 @@ public final class VectorKernels {
                     VectorField.multiply(first, first, second);
                     VectorField.square(first, first);
                 },
+                () -> {
+                    if (VectorField.LANES >= VectorField.MIXED_LANES) {
+                        VectorField.mixLanes(first, first, second);
+                    }
+                },
                 () -> RowTranspose.loadRows(first, table, references, 0, 0, 0));
     }
 }

@@ -79,13 +79,22 @@ final class VectorPoint {
         return addend;
     }
 
-    /** Copies one lane's coordinates to {@code savedLane} of {@code saved}. */
-    void saveLane(int lane, double[] saved, int savedLane) {
+    void copyLane(int lane, VectorPoint source, int sourceLane) {
         for (int offset = 0; offset < ELEMENT_LENGTH; offset += LANES) {
-            saved[offset + savedLane] = x[offset + lane];
-            saved[ELEMENT_LENGTH + offset + savedLane] = y[offset + lane];
-            saved[2 * ELEMENT_LENGTH + offset + savedLane] = z[offset + lane];
-            saved[3 * ELEMENT_LENGTH + offset + savedLane] = t[offset + lane];
+            x[offset + lane] = source.x[offset + sourceLane];
+            y[offset + lane] = source.y[offset + sourceLane];
+            z[offset + lane] = source.z[offset + sourceLane];
+            t[offset + lane] = source.t[offset + sourceLane];
+        }
+    }
+
+    /** Copies one lane's coordinates to the same lane of {@code saved}. */
+    void saveLane(int lane, double[] saved) {
+        for (int offset = 0; offset < ELEMENT_LENGTH; offset += LANES) {
+            saved[offset + lane] = x[offset + lane];
+            saved[ELEMENT_LENGTH + offset + lane] = y[offset + lane];
+            saved[2 * ELEMENT_LENGTH + offset + lane] = z[offset + lane];
+            saved[3 * ELEMENT_LENGTH + offset + lane] = t[offset + lane];
         }
     }
 
@@ -138,15 +147,12 @@ final class VectorPoint {
         multiply(z, f, g);
     }
 
-    /** Leaves in lane 0 the sum of each lane times 2^({@code lane * bitsPerLane}), and overwrites {@code buffer}. */
-    void sumLanes(int bitsPerLane, VectorPoint buffer) {
-        double[] saved = new double[SAVED_LENGTH];
+    /** Leaves the sum of all lanes in lane 0, and overwrites {@code buffer}. */
+    void sumLanes(VectorPoint buffer) {
         for (int width = LANES / 2; width > 0; width /= 2) {
             for (int lane = 0; lane < width; lane++) {
-                saveLane(width + lane, saved, lane);
+                buffer.copyLane(lane, this, width + lane);
             }
-            buffer.restoreLanes(saved);
-            buffer.doubleRepeatedly(width * bitsPerLane);
             addPoint(buffer.prepareAddend());
         }
     }
