@@ -1,5 +1,6 @@
 package org.signonce.protocol.crypto;
 
+import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import org.signonce.protocol.codec.ByteWriter;
@@ -8,6 +9,7 @@ import org.signonce.protocol.codec.ByteWriter;
 final class Hasher {
     private final MessageDigest digest = createDigest("SHA-256");
     private final ByteWriter input = new ByteWriter();
+    private final byte[] output = new byte[Hash.BYTES];
 
     static MessageDigest createDigest(String algorithm) {
         try {
@@ -22,13 +24,28 @@ final class Hasher {
     }
 
     Hash finish() {
-        digest.update(input.getBuffer(), 0, input.size());
-        return Hash.fromBytes(digest.digest(), 0);
+        finishInto(output, 0);
+        return Hash.fromBytes(output, 0);
     }
 
     Hash finish(byte[] suffix, int offset, int length) {
         digest.update(input.getBuffer(), 0, input.size());
         digest.update(suffix, offset, length);
-        return Hash.fromBytes(digest.digest(), 0);
+        writeDigest(output, 0);
+        return Hash.fromBytes(output, 0);
+    }
+
+    /** Writes the hash of the input to {@code target}, which may be the input's own buffer. The input is not reset. */
+    void finishInto(byte[] target, int offset) {
+        digest.update(input.getBuffer(), 0, input.size());
+        writeDigest(target, offset);
+    }
+
+    private void writeDigest(byte[] target, int offset) {
+        try {
+            digest.digest(target, offset, Hash.BYTES);
+        } catch (DigestException e) {
+            throw new IllegalArgumentException("target has no room for a hash at offset " + offset, e);
+        }
     }
 }

@@ -46,14 +46,22 @@ public final class MerklePath implements Encodable {
 
     /** Returns the root that this path gives for a subtree; see {@link MerkleTree#buildAbove}. */
     public Hash computeRootAbove(NetworkId networkId, Hash subtreeRoot) {
-        Hash node = subtreeRoot;
+        // The input of a node ends with its two children. Each digest goes straight to its position in the next input.
+        Hasher hasher = NetworkId.getHasher();
+        ByteWriter input = hasher.begin(networkId.value(), MerkleTree.NODE);
+        int leftOffset = input.size();
+        byte[] bytes = input.write(subtreeRoot).write(subtreeRoot).getBuffer();
         for (int level = 0; level < getDepth(); level++) {
-            Hash sibling = Hash.fromBytes(siblings, level * Hash.BYTES);
-            node = (directions >>> level & 1) == 0
-                    ? MerkleTree.hashNode(networkId, node, sibling)
-                    : MerkleTree.hashNode(networkId, sibling, node);
+            System.arraycopy(
+                    siblings, level * Hash.BYTES, bytes, leftOffset + Hash.BYTES - getChildOffset(level), Hash.BYTES);
+            hasher.finishInto(bytes, leftOffset + getChildOffset(level + 1));
         }
-        return node;
+        return Hash.fromBytes(bytes, leftOffset);
+    }
+
+    /** Returns the offset of this path's node at {@code level} within its pair. */
+    private int getChildOffset(int level) {
+        return (int) (directions >>> level & 1) * Hash.BYTES;
     }
 
     @Override

@@ -12,7 +12,7 @@ import org.signonce.protocol.codec.ByteWriter;
  */
 public final class MerkleTree {
     private static final Domain LEAF = new Domain("leaf");
-    private static final Domain NODE = new Domain("node");
+    static final Domain NODE = new Domain("node");
 
     private final List<byte[]> levels = new ArrayList<>();
 

@@ -11,6 +11,10 @@ public record NetworkId(Hash value) implements Encodable {
         return new NetworkId(Hash.fromHex(hex));
     }
 
+    static Hasher getHasher() {
+        return HASHER.get();
+    }
+
     /** Returns {@code SHA-256(networkId || length-prefixed label || bytes)}. */
     public Hash hash(Domain domain, byte[] bytes) {
         return hash(domain, bytes, 0, bytes.length);
