@@ -1,44 +1,69 @@
 package org.signonce.protocol.crypto;
 
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
-/** Prints the thread CPU time per signature of single verification and of batches of several sizes. */
+/** Prints the median thread CPU time per signature, by batch size and share of invalid signatures. */
 public final class SignatureBenchmark {
-    private static final int SIGNATURES_PER_SAMPLE = 8_192;
+    private static final int SIGNATURE_COUNT = 8_192;
     private static final int SAMPLE_COUNT = 7;
+
+    private final Random random = new Random(1);
+    private final SignatureHint[] hints = new SignatureHint[SIGNATURE_COUNT];
+    private final List<SignedDigest> signatures = Stream.generate(() -> SigningKey.generate(random))
+            .map(key -> new SignedDigest(key.getPublicKey(), Hash.ZERO, key.sign(Hash.ZERO)))
+            .limit(SIGNATURE_COUNT)
+            .toList();
 
     private SignatureBenchmark() {}
 
     public static void main(String[] arguments) {
-        Random random = new Random(1);
-        List<SignedDigest> signatures = Stream.generate(() -> SigningKey.generate(random))
-                .map(key -> new SignedDigest(key.getPublicKey(), Hash.ZERO, key.sign(Hash.ZERO)))
-                .limit(1_024)
-                .toList();
-        for (int size : new int[] {1, 128, 6, 8, 16, 32, 64, 128, 256, 512, 1_024}) {
-            double bestMicros = Double.MAX_VALUE;
-            for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
-                bestMicros = Math.min(bestMicros, measureMicros(signatures.subList(0, size)));
-            }
-            System.out.printf(
-                    "batch_size=%d vectorized=%b us_per_signature=%.1f%n",
-                    size, SignatureBatch.isVectorized(), bestMicros);
+        SignatureSupport.warmUp();
+        SignatureSupport.describeSlowPaths().forEach(System.out::println);
+        SignatureBenchmark benchmark = new SignatureBenchmark();
+        for (int size : new int[] {1_024, 256, 64, 32, 16, 4, 1}) {
+            benchmark.printResult(size, 0);
+        }
+        for (double invalidShare : new double[] {0.01, 0.05, 0.2, 1}) {
+            benchmark.printResult(256, invalidShare);
         }
     }
 
-    private static double measureMicros(List<SignedDigest> signatures) {
-        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        int count = 0;
-        for (; count < SIGNATURES_PER_SAMPLE; count += signatures.size()) {
-            SignatureBatch batch = new SignatureBatch();
-            signatures.forEach(entry -> batch.add(entry.key(), entry.digest(), entry.signature()));
-            if (!batch.verify()[0]) {
-                throw new IllegalStateException("a valid signature failed verification");
-            }
+    private void printResult(int size, double invalidShare) {
+        for (boolean hasHints : new boolean[] {false, true}) {
+            double[] micros = DoubleStream.generate(() -> measureMicros(size, invalidShare, hasHints))
+                    .limit(SAMPLE_COUNT)
+                    .sorted()
+                    .toArray();
+            System.out.printf(
+                    "batch_size=%d invalid_share=%.2f hints=%b us_per_signature=%.1f%n",
+                    size, invalidShare, hasHints, micros[SAMPLE_COUNT / 2]);
         }
-        return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e3 / count;
+    }
+
+    private double measureMicros(int size, double invalidShare, boolean hasHints) {
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        for (int start = 0; start < SIGNATURE_COUNT; start += size) {
+            verifyBatch(start, size, invalidShare, hasHints);
+        }
+        return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e3 / SIGNATURE_COUNT;
+    }
+
+    private void verifyBatch(int start, int size, double invalidShare, boolean hasHints) {
+        SignatureBatch batch = new SignatureBatch();
+        boolean[] expected = new boolean[size];
+        for (int index = 0; index < size; index++) {
+            SignedDigest entry = signatures.get(start + index);
+            expected[index] = random.nextDouble() >= invalidShare;
+            Hash digest = expected[index] ? entry.digest() : Hash.createRandom(random);
+            batch.add(entry.key(), digest, entry.signature(), hasHints ? hints[start + index] : null);
+        }
+        if (!Arrays.equals(batch.verify((hint, index) -> hints[start + index] = hint), expected)) {
+            throw new IllegalStateException("wrong result for the batch of size %d at index %d".formatted(size, start));
+        }
     }
 }
