@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>signonce-ed25519</artifactId>
-  <description>The field, scalar and curve arithmetic of batch signature verification. It handles no secret key.</description>
+  <description>Variable-time Ed25519 arithmetic in vector lanes, for verification and for the load generator.</description>
   <build>
     <plugins>
       <plugin>

@@ -97,4 +97,5 @@ and checked again. At commit 9f6e65e, in a batch of 256:
 | Microseconds per signature of the batch | 11 | 27 | 86 | 152 |
 
 So 5% of forgeries make a batch about twice as slow as single verification. Anonymous callers share a guarantor's batches, and can
-impose that cost on honest payments.
+impose that cost on honest payments. [Equations per lane](invalid-signatures.md) later replaced the halving, and
+[the warm-up changed too](signature-cost.md#cold-start).

@@ -4,7 +4,7 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Arithmetic modulo 2^255 - 19 on one independent element per vector lane. It is variable-time, for public values only.
+ * Arithmetic modulo 2^255 - 19 on one independent element per vector lane. It is variable-time.
  * It uses doubles because fused multiply-add is the only wide multiplication that AVX2, AVX-512 and NEON all offer to Java.
  *
  * <p>An element is the sum of six signed limbs; limb i of lane j is at index {@code i * LANES + j}. Limb i is a multiple of

@@ -34,7 +34,7 @@ public final class SignatureSupport {
         Throwable loadingError = CorrettoEd25519.getLoadingError();
         if (loadingError != null) {
             warnings.add(
-                    ("The native Ed25519 library did not load, so signing takes about 4 times and a single verification about"
+                    ("The native Ed25519 library did not load, so signing takes about 3 times and a single verification about"
                                     + " twice as much CPU. It needs Linux on x86-64 and a java.io.tmpdir (now %s) without noexec: %s")
                             .formatted(System.getProperty("java.io.tmpdir"), loadingError));
         }
