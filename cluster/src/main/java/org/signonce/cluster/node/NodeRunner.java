@@ -21,6 +21,9 @@ public final class NodeRunner {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
 
+    /** Terminals' connections take about half of a gateway's CPU time. More than eight threads outrun the event loop. */
+    private static final int GATEWAY_IO_THREADS = Integer.getInteger("io", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8));
+
     private NodeRunner() {}
 
     /** Runs the node that {@code factory} creates on the event loop. Returns only while the JVM shuts down. */
@@ -34,7 +37,7 @@ public final class NodeRunner {
         try (ProductionEnvironment environment = ProductionEnvironment.builder(config.name(), context.directory())
                         .setIdentity(context.identity())
                         .openDataDirectory(context.getDataDirectory())
-                        .exitOnHalt()
+                        .setIoThreadCount(config.role() == Role.GATEWAY ? GATEWAY_IO_THREADS : 0).exitOnHalt()
                         .build();
                 AdminServer adminServer = new AdminServer(context, environment)) {
             LogConfigurator.switchToJson(config.name());

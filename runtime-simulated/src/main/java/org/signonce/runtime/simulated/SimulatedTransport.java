@@ -57,6 +57,7 @@ final class SimulatedTransport implements Transport {
         private final EncodedRequest<?> request;
         private final Consumer<CallResult<byte[]>> onReply;
         private @Nullable SimulatedEnvironment server;
+private long arrivalNanos;
 
         private Exchange(Endpoint serverEndpoint, EncodedRequest<?> request, Consumer<CallResult<byte[]>> onReply) {
             this.serverEndpoint = serverEndpoint;
@@ -70,8 +71,8 @@ final class SimulatedTransport implements Transport {
             if (process != null) {
                 server = process;
                 process.getTransport().unansweredExchanges.add(this);
-                process.dispatchTask(() ->
-                        process.getNetwork().dispatch(caller, request.method().id(), request.body(), this));
+                arrivalNanos = process.getMonotonicNanos();
+process.dispatchTask(() -> process.getNetwork().decodeRequest(caller, request.method().id(), request.body(), this).run());
             } else if (machine == null || machine.hasPower()) {
                 refuse("connection refused");
             }
@@ -89,8 +90,9 @@ final class SimulatedTransport implements Transport {
             }
         }
 
-        @Override
-        public boolean isOpen() {
+        @Override public long getArrivalNanos() { return arrivalNanos; }
+
+@Override public boolean isOpen() {
             return !environment.isStopped();
         }
 

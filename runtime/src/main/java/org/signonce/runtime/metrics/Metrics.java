@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.DoubleSupplier;
 
 /**
- * The Prometheus registry of one environment. Use it only on the event loop.
+ * The Prometheus registry of one environment. Counters are thread-safe; use the rest only on the event loop.
  *
  * <p>Names follow Prometheus conventions and start with {@code signonce_}. {@code labels} are alternating names and
  * values. Asking again for the same name and labels returns the same series; keep the result on a hot path.
@@ -38,7 +38,7 @@ public final class Metrics {
     }
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
-    private final Map<Family, io.prometheus.metrics.core.metrics.Counter> counters = new HashMap<>();
+    private final Map<Family, io.prometheus.metrics.core.metrics.Counter> counters = new ConcurrentHashMap<>();
     private final Map<Family, io.prometheus.metrics.core.metrics.Histogram> histograms = new HashMap<>();
     private final Map<Family, Map<List<String>, DoubleSupplier>> gauges = new HashMap<>();
 

@@ -69,7 +69,9 @@ final class ClientConnection extends FramedConnection {
         return () -> abandonCall(callId);
     }
 
-    boolean isEstablished() {
+    boolean isIdle() { return callbacks.isEmpty(); }
+
+boolean isEstablished() {
         return isEstablished;
     }
 

@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.rpc.Caller;
 
-/** Separate limits for anonymous and authenticated callers, so that anonymous ones cannot lock the others out. */
+/** Separate limits for anonymous and authenticated callers, so that anonymous ones cannot lock the others out. Thread-safe. */
 final class ClientQuotas {
     static final int MAX_ANONYMOUS_CONNECTIONS = 16_384;
     static final int MAX_CONNECTIONS_PER_ORGANIZATION = 1024;
@@ -29,7 +29,7 @@ final class ClientQuotas {
      * Returns the account of a new connection. At the limit of the caller's organization, it first evicts the connection
      * whose last input is oldest, because idle and half-open connections would otherwise lock new ones out.
      */
-    RequestBudget.Account openAccount(Caller caller, Runnable onEvicted) {
+    synchronized RequestBudget.Account openAccount(Caller caller, Runnable onEvicted) {
         SequencedMap<RequestBudget.Account, Runnable> evictionCallbacks = getEvictionCallbacks(caller);
         int limit = caller.isAnonymous() ? MAX_ANONYMOUS_CONNECTIONS : MAX_CONNECTIONS_PER_ORGANIZATION;
         if (evictionCallbacks.size() >= limit) {
@@ -45,11 +45,11 @@ final class ClientQuotas {
     }
 
     /** Makes the connection of {@code account} the last one to be evicted. */
-    void recordInput(Caller caller, RequestBudget.Account account) {
+    synchronized void recordInput(Caller caller, RequestBudget.Account account) {
         var _ = getEvictionCallbacks(caller).get(account);
     }
 
-    void closeAccount(Caller caller, RequestBudget.Account account) {
+    synchronized void closeAccount(Caller caller, RequestBudget.Account account) {
         account.close();
         getEvictionCallbacks(caller).remove(account);
     }

@@ -20,7 +20,9 @@ public final class EnvironmentBuilder {
     TlsIdentity identity;
 
     int workerCount = Runtime.getRuntime().availableProcessors();
-    boolean exitsOnHalt;
+    int ioThreadCount;
+int maxInboundConnections = InboundConnections.computeMaxCount();
+boolean exitsOnHalt;
     private @Nullable Path dataDirectory;
     private boolean createsDataDirectory;
 
@@ -60,6 +62,16 @@ public final class EnvironmentBuilder {
             throw new IllegalArgumentException("workerCount must be positive, got " + workerCount);
         }
         this.workerCount = workerCount;
+        return this;
+    }
+
+    /**
+     * Moves the sockets, TLS and decoding of incoming connections from the event loop to {@code ioThreadCount} threads. That
+     * pays for many small requests, and costs two thread switches for each large one.
+     */
+    public EnvironmentBuilder setIoThreadCount(int ioThreadCount) {
+        Arguments.requireNonNegative("ioThreadCount", ioThreadCount);
+        this.ioThreadCount = ioThreadCount;
         return this;
     }
 

@@ -26,23 +26,19 @@ public final class NettyChannels {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    /** Listens on {@code address} and passes each accepted connection to {@code acceptor}, on its event loop. */
-    public static ChannelFuture bindServer(
-            EventLoopGroup group, InetSocketAddress address, Consumer<Channel> acceptor) {
-        return new ServerBootstrap()
-                .group(group)
-                .channelFactory(NettyChannels::createServerChannel)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        acceptor.accept(channel);
-                    }
-                })
-                .bind(address);
+    /**
+     * Returns the {@link System#nanoTime} at which the kernel last received data on {@code channel}, to within a timer tick.
+     * A process that is paused or behind cannot tell otherwise how long its input has waited. Without epoll it returns the
+     * current time. Call it on the channel's thread.
+     */
+    public static long readArrivalNanos(Channel channel) {
+        long waitMillis = channel instanceof EpollSocketChannel socket && socket.isOpen()
+                ? socket.tcpInfo().lastDataRecv()
+                : 0;
+        return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(waitMillis);
     }
 
-    private static ServerChannel createServerChannel() {
+    static ServerChannel createServerChannel() {
         return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 

@@ -61,6 +61,14 @@ final class NettyTransport implements Transport {
         tlsContexts.trustOrganization(organization, caCertificatePem);
     }
 
+    @Override
+    public void closeIdleConnection(Endpoint endpoint) {
+        ClientConnection connection = getConnections(endpoint.organization()).get(endpoint);
+        if (connection != null && connection.isIdle()) {
+            connection.closeConnection("closed by the client");
+        }
+    }
+
     boolean isConnected(Endpoint endpoint) {
         ClientConnection connection = getConnections(endpoint.organization()).get(endpoint);
         return connection != null && connection.isEstablished();

@@ -49,7 +49,9 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final NetworkId networkId;
     private final TlsContexts tlsContexts;
     private final EventLoop eventLoop;
-    private final ForkJoinPool workers;
+    private final EventLoopGroup ioThreads;
+private final InboundConnections inboundConnections;
+private final ForkJoinPool workers;
     private final ExecutorService diskThreads;
     private final RpcNetwork network;
     private final RpcServer server;
@@ -69,6 +71,11 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         this.tlsContexts = tlsContexts;
         this.stopCause = new IllegalStateException("environment %s is closed".formatted(name));
         this.eventLoop = new EventLoop(name, cause -> halt("uncaught exception", cause));
+        this.ioThreads = builder.ioThreadCount == 0
+                ? eventLoop.getGroup()
+                : new MultiThreadIoEventLoopGroup(builder.ioThreadCount, new DefaultThreadFactory(name + "-io", true),
+                        executor -> new PacedIoHandler(NettyChannels.createIoHandlerFactory().newHandler(executor)));
+        this.inboundConnections = new InboundConnections(ioThreads, builder.maxInboundConnections);
         this.workers =
                 new ForkJoinPool(builder.workerCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
         this.diskThreads = Executors.newCachedThreadPool(
@@ -79,7 +86,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
                 builder.networkId,
                 organization,
                 new NettyTransport(this, eventLoop, tlsContexts, builder.networkId));
-        this.server = new RpcServer(eventLoop, tlsContexts, network, organization);
+        this.server = new RpcServer(eventLoop, inboundConnections, tlsContexts, network, organization);
         metrics.registerGauge("signonce_rpc_connections", "Open incoming connections.", server::getConnectionCount);
     }
 
@@ -223,9 +230,14 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         return new ClientNetwork(transport, new RpcNetwork(this, networkId, null, transport));
     }
 
-    /** Returns the group whose only thread is the event loop, for other Netty servers of the same state machine. */
+    /** Returns the group whose only thread is the event loop, for other Netty clients of the same state machine. */
     public EventLoopGroup getEventLoopGroup() {
         return eventLoop.getGroup();
+    }
+
+    /** Returns the acceptor for other Netty servers of this process, which share its I/O threads and descriptor limit. */
+    public InboundConnections getInboundConnections() {
+        return inboundConnections;
     }
 
     /** Returns a future that completes after {@link #close}, and fails after {@link #halt}. */
@@ -265,18 +277,20 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     }
 
     private void terminate(boolean isHalt) {
-        eventLoop.stop().addListener(_ -> {
-            workers.shutdown();
-            // The directory stays locked until no write is in progress.
-            diskThreads.close();
-            closeDisk();
-            if (isHalt) {
-                termination.completeExceptionally(stopCause);
-            } else {
-                termination.complete(null);
-            }
-        });
+        eventLoop.stop().addListener(_ -> ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).addListener(_ -> releaseResources(isHalt)));
         pendingAborts.forEach(Runnable::run);
+    }
+
+    private void releaseResources(boolean isHalt) {
+        workers.shutdown();
+        // The directory stays locked until no write is in progress.
+        diskThreads.close();
+        closeDisk();
+        if (isHalt) {
+            termination.completeExceptionally(stopCause);
+        } else {
+            termination.complete(null);
+        }
     }
 
     private void closeDisk() {

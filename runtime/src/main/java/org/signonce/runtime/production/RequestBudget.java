@@ -3,6 +3,7 @@ package org.signonce.runtime.production;
 /**
  * Bounds the memory that a server holds for unanswered requests. Once the shared budget is used up, a connection may
  * still use its equal share of it, so one client cannot lock the others out, and the total stays below twice the budget.
+ * Thread-safe.
  */
 final class RequestBudget {
     static final long MAX_CONNECTION_BYTES = 32 << 20;
@@ -19,7 +20,7 @@ final class RequestBudget {
     }
 
     /** Opens the account of a connection. A trusted connection is subject only to the per-connection limit. */
-    Account openAccount(boolean isTrusted) {
+    synchronized Account openAccount(boolean isTrusted) {
         accountCount++;
         return new Account(isTrusted);
     }
@@ -33,7 +34,7 @@ final class RequestBudget {
             this.isTrusted = isTrusted;
         }
 
-        boolean tryReserve(long bodyBytes) {
+        boolean tryReserve(long bodyBytes) { synchronized (RequestBudget.this) {
             long cost = bodyBytes + REQUEST_OVERHEAD_BYTES;
             if (isClosed || reservedBytes + cost > MAX_CONNECTION_BYTES) {
                 return false;
@@ -44,20 +45,20 @@ final class RequestBudget {
             reservedBytes += cost;
             usedBytes += cost;
             return true;
-        }
+        }}
 
-        void release(long bodyBytes) {
+void release(long bodyBytes) { synchronized (RequestBudget.this) {
             if (!isClosed) {
                 reservedBytes -= bodyBytes + REQUEST_OVERHEAD_BYTES;
                 usedBytes -= bodyBytes + REQUEST_OVERHEAD_BYTES;
             }
-        }
+        }}
 
-        void close() {
+void close() { synchronized (RequestBudget.this) {
             if (!isClosed) {
                 isClosed = true;
                 usedBytes -= reservedBytes;
-                accountCount--;
+                accountCount--; }
             }
         }
     }

@@ -1,32 +1,22 @@
 package org.signonce.runtime.production;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.handler.ssl.SslContext;
-import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSession;
-import org.jspecify.annotations.Nullable;
-import org.signonce.runtime.rpc.Caller;
-import org.signonce.runtime.transport.RpcNetwork;
-
-/** Accepts connections and holds the state that they share. */
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
+/** Accepts connections and holds the state that they share. Thread-safe. */
 final class RpcServer {
-    private static final int MAX_PENDING_HANDSHAKES = 4096;
     private static final long MAX_BUDGET_BYTES = 256 << 20;
 
     private final EventLoop eventLoop;
+    private final InboundConnections connections;
     private final TlsContexts tlsContexts;
     private final RpcNetwork network;
     private final ClientQuotas quotas;
-    private final SequencedSet<ServerConnection> pendingHandshakes = new LinkedHashSet<>();
-    private int connectionCount;
-    private long nextConnectionId;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AtomicLong nextConnectionId = new AtomicLong();
 
-    RpcServer(EventLoop eventLoop, TlsContexts tlsContexts, RpcNetwork network, @Nullable String organization) {
+    RpcServer(EventLoop eventLoop, InboundConnections connections, TlsContexts tlsContexts, RpcNetwork network, @Nullable String organization) {
         this.eventLoop = eventLoop;
+        this.connections = connections;
         this.tlsContexts = tlsContexts;
         this.network = network;
         this.quotas = new ClientQuotas(
@@ -35,29 +25,20 @@ final class RpcServer {
 
     ChannelFuture bind(InetSocketAddress address) throws SSLException {
         SslContext tlsContext = tlsContexts.createServerContext();
-        return NettyChannels.bindServer(
-                eventLoop.getGroup(), address, channel -> acceptConnection(channel, tlsContext));
+        return connections.bindServer(address, channel -> {
+            connectionCount.incrementAndGet();
+            channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+            new ServerConnection(eventLoop, channel, this).initializeChannel(tlsContext);
+        });
     }
 
-    private void acceptConnection(Channel channel, SslContext tlsContext) {
-        ServerConnection connection = new ServerConnection(eventLoop, channel, this);
-        // Dropping the oldest, not the newest, keeps idle sockets from locking out clients that finish their handshake.
-        if (pendingHandshakes.size() >= MAX_PENDING_HANDSHAKES) {
-            pendingHandshakes.removeFirst().closeConnection("too many unfinished handshakes");
+    /** Returns the caller of a completed handshake. Anonymous connections cannot displace one with a certificate. */
+    Caller identifyCaller(Channel channel, SSLSession session) {
+        Caller caller = tlsContexts.identifyCaller(session, nextConnectionId.getAndIncrement());
+        if (!caller.isAnonymous()) {
+            connections.protectChannel(channel);
         }
-        pendingHandshakes.add(connection);
-        connectionCount++;
-        channel.closeFuture().addListener(_ -> connectionCount--);
-        connection.initializeChannel(tlsContext);
-    }
-
-    Caller identifyCaller(SSLSession session) {
-        return tlsContexts.identifyCaller(session, nextConnectionId++);
-    }
-
-    /** Notes that the handshake of {@code connection} has succeeded or failed. */
-    void finishHandshake(ServerConnection connection) {
-        pendingHandshakes.remove(connection);
+        return caller;
     }
 
     ClientQuotas getQuotas() {
@@ -69,6 +50,6 @@ final class RpcServer {
     }
 
     int getConnectionCount() {
-        return connectionCount;
+        return connectionCount.get();
     }
 }

@@ -10,7 +10,10 @@ import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.transport.RpcNetwork;
 import org.signonce.runtime.transport.Transport.ReplyChannel;
 
-/** The server side of a connection. It stops reading requests while the client does not read replies. */
+/**
+ * The server side of a connection. It decrypts and decodes requests on the channel's thread, and runs their handlers on
+ * the event loop. It stops reading requests while the client does not read replies.
+ */
 final class ServerConnection extends FramedConnection {
     private static final Duration FRAME_TIMEOUT = Duration.ofSeconds(30);
     private static final long MAX_UNSENT_BYTES = 64 << 20;
@@ -31,9 +34,8 @@ final class ServerConnection extends FramedConnection {
 
     @Override
     void handleHandshake(SSLSession tlsSession) {
-        Caller caller = server.identifyCaller(tlsSession);
-        server.finishHandshake(this);
-        RequestBudget.Account account = server.getQuotas().openAccount(caller, this::handleEviction);
+        Caller caller = server.identifyCaller(channel, tlsSession);
+        RequestBudget.Account account = server.getQuotas().openAccount(caller, () -> runOnChannelThread(this::handleEviction));
         session = new Session(caller, account);
         channel.closeFuture().addListener(_ -> server.getQuotas().closeAccount(caller, account));
     }
@@ -43,9 +45,7 @@ final class ServerConnection extends FramedConnection {
     }
 
     @Override
-    void handleClose(String reason) {
-        server.finishHandshake(this);
-    }
+    void handleClose(String reason) {}
 
     @Override
     void handleWritabilityChange() {
@@ -67,7 +67,7 @@ final class ServerConnection extends FramedConnection {
         long frameIndex = decoder.getPartialFrameIndex();
         isFrameTimerRunning = frameIndex >= 0 && channel.isActive();
         if (isFrameTimerRunning) {
-            eventLoop.schedule(FRAME_TIMEOUT, () -> {
+            scheduleOnChannelThread(FRAME_TIMEOUT, () -> {
                 if (decoder.getPartialFrameIndex() == frameIndex) {
                     handleStreamError(ErrorCode.TIMEOUT, "a frame was incomplete after " + FRAME_TIMEOUT);
                 } else {
@@ -103,11 +103,19 @@ final class ServerConnection extends FramedConnection {
         if (current == null) {
             throw new IllegalStateException("a frame was accepted before the handshake");
         }
+        long arrivalNanos = NettyChannels.readArrivalNanos(channel);
         ReplyChannel replyChannel = new ReplyChannel() {
             @Override
             public void send(CallResult<byte[]> reply) {
-                current.account().release(header.bodyBytes());
-                writeReply(header.callId(), reply);
+                runOnChannelThread(() -> {
+                    current.account().release(header.bodyBytes());
+                    writeReply(header.callId(), reply);
+                });
+            }
+
+            @Override
+            public long getArrivalNanos() {
+                return arrivalNanos;
             }
 
             @Override
@@ -115,13 +123,20 @@ final class ServerConnection extends FramedConnection {
                 return channel.isActive();
             }
         };
-        eventLoop.runTask(() -> server.getNetwork().dispatch(current.caller(), header.methodId(), body, replyChannel));
+        eventLoop.runTask(() -> {
+            Runnable handler = server.getNetwork().decodeRequest(current.caller(), header.methodId(), body, replyChannel);
+            if (eventLoop.isCurrentThread()) {
+                handler.run();
+            } else {
+                eventLoop.execute(handler);
+            }
+        });
     }
 
     @Override
     public void handleStreamError(ErrorCode code, String message) {
         rejectFrame(FrameHeader.CONNECTION_CALL_ID, code, message);
-        eventLoop.schedule(ERROR_LINGER, () -> closeConnection(message));
+        scheduleOnChannelThread(ERROR_LINGER, () -> closeConnection(message));
     }
 
     private void rejectFrame(int callId, ErrorCode code, String message) {
@@ -139,5 +154,17 @@ final class ServerConnection extends FramedConnection {
             case CallResult.Failure<byte[]> failure ->
                 writeFrame(FrameHeader.ERROR, 0, callId, FrameHeader.ERROR_CODEC.encode(failure));
         }
+    }
+
+    private void runOnChannelThread(Runnable task) {
+        if (channel.eventLoop().inEventLoop()) {
+            task.run();
+        } else {
+            channel.eventLoop().execute(task);
+        }
+    }
+
+    private void scheduleOnChannelThread(Duration delay, Runnable task) {
+        var _ = channel.eventLoop().schedule(() -> eventLoop.runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 }

@@ -19,10 +19,10 @@ import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.tls.Pem;
 import org.signonce.runtime.tls.TlsIdentity;
 
-/** The trusted CAs and the TLS 1.3 contexts of one environment. Used only on the event loop. */
+/** The trusted CAs and the TLS 1.3 contexts of one environment. Only {@link #identifyCaller} is thread-safe. */
 final class TlsContexts {
     private final @Nullable TlsIdentity identity;
-    private final Map<String, X509Certificate> authorities = new HashMap<>();
+    private final Map<String, X509Certificate> authorities = new ConcurrentHashMap<>();
     private final Map<String, SslContext> clientContexts = new HashMap<>();
 
     TlsContexts(@Nullable TlsIdentity identity) {

@@ -32,4 +32,7 @@ public interface Network {
      * @throws IllegalArgumentException if {@code caCertificatePem} is not a certificate
      */
     void trustOrganization(String organization, String caCertificatePem);
+
+/** Frees the connection to {@code endpoint}, if there is one and it has no pending call. A later call connects again. */
+default void closeIdleConnection(Endpoint endpoint) {}
 }

@@ -29,7 +29,8 @@ public final class RpcNetwork implements Network {
     private final NetworkId networkId;
     private final @Nullable String organization;
     private final Transport transport;
-    private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
+    private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+ 
 
     /** {@code organization} is this process's own, or null if it is anonymous. */
     public RpcNetwork(
@@ -63,6 +64,11 @@ public final class RpcNetwork implements Network {
     }
 
     @Override
+    public void closeIdleConnection(Endpoint endpoint) {
+        transport.closeIdleConnection(endpoint);
+    }
+
+    @Override
     public void trustOrganization(String organization, String caCertificatePem) {
         transport.trustOrganization(organization, caCertificatePem);
     }
@@ -72,41 +78,39 @@ public final class RpcNetwork implements Network {
         return "%s has %d bytes, the limit is %d".formatted(subject, byteCount, MAX_MESSAGE_BYTES);
     }
 
-    /** Handles a received request. The handler sees it only if the caller is authorized and the body decodes. */
-    public void dispatch(Caller caller, int methodId, byte[] body, ReplyChannel channel) {
+    /**
+     * Returns the task that handles a received request on the event loop. The handler sees the request only if the caller
+     * is authorized and the body decodes. Thread-safe.
+     */
+    public Runnable decodeRequest(Caller caller, int methodId, byte[] body, ReplyChannel channel) {
         Registration<?, ?> registration = registrations.get(methodId);
-        if (registration == null) {
-            sendError(channel, ErrorCode.UNKNOWN_METHOD, "this server has no method with ID " + methodId);
-        } else {
-            dispatchRegistered(registration, caller, body, channel);
-        }
+        return registration == null
+                ? () -> sendError(channel, ErrorCode.UNKNOWN_METHOD, "this server has no method with ID " + methodId)
+                : decodeRegistered(registration, caller, body, channel);
     }
 
-    private <Q, R> void dispatchRegistered(
+    private <Q, R> Runnable decodeRegistered(
             Registration<Q, R> registration, Caller caller, byte[] body, ReplyChannel channel) {
         Method<Q, R> method = registration.method();
         if (method.access() == Access.SAME_ORGANIZATION
                 && (organization == null || !organization.equals(caller.organization()))) {
-            sendError(
+            return () -> sendError(
                     channel,
                     caller.isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,
                     "%s requires a client certificate of organization %s".formatted(method.name(), organization));
-            return;
         }
-        Q request;
         try {
-            request = method.requestCodec().decode(networkId, body);
+            Q request = method.requestCodec().decode(networkId, body);
+            return () -> registration.handler().handle(caller, request, new ChannelResponder<>(method, channel));
         } catch (DecodeException exception) {
-            sendError(
+            return () -> sendError(
                     channel,
                     ErrorCode.MALFORMED,
                     "invalid %s request: %s".formatted(method.name(), exception.getMessage()));
-            return;
         }
-        registration.handler().handle(caller, request, new ChannelResponder<>(method, channel));
     }
 
-    /** Counts a request that was answered with an error. */
+    /** Counts a request that was answered with an error. Thread-safe. */
     public void countError(ErrorCode code) {
         environment
                 .getMetrics()
@@ -187,6 +191,11 @@ public final class RpcNetwork implements Network {
                 isCompleted = true;
                 sendError(channel, code, message);
             }
+        }
+
+        @Override
+        public long getArrivalNanos() {
+            return channel.getArrivalNanos();
         }
 
         @Override

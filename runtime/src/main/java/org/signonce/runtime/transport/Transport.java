@@ -15,6 +15,9 @@ public interface Transport {
         void send(CallResult<byte[]> reply);
 
         boolean isOpen();
+
+/** See {@link org.signonce.runtime.rpc.Responder#getArrivalNanos}. */
+long getArrivalNanos();
     }
 
     /**
@@ -25,4 +28,7 @@ public interface Transport {
 
     /** See {@link Network#trustOrganization}. */
     void trustOrganization(String organization, String caCertificatePem);
+
+/** See {@link Network#closeIdleConnection}. */
+default void closeIdleConnection(Endpoint endpoint) {}
 }

@@ -120,8 +120,9 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
         throw new UnsupportedOperationException("a terminal cannot serve method " + method.name());
     }
 
-    @Override
-    public void trustOrganization(String organization, String caCertificatePem) {
+    @Override public void closeIdleConnection(Endpoint endpoint) { connections.getNetwork().closeIdleConnection(endpoint); }
+
+@Override public void trustOrganization(String organization, String caCertificatePem) {
         connections.getNetwork().trustOrganization(organization, caCertificatePem);
     }
 

@@ -156,8 +156,9 @@ final class FaultyNetwork implements Network {
             completeOnce(() -> responder.fail(code, message));
         }
 
-        @Override
-        public boolean isOpen() {
+        @Override public long getArrivalNanos() { return responder.getArrivalNanos(); }
+
+@Override public boolean isOpen() {
             return !isCompleted && responder.isOpen();
         }
 
