@@ -158,6 +158,10 @@
           <!-- One test JVM per 10 cores, and at least one: a test may start a cluster of 30 processes. -->
           <forkCount>0.1C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <environmentVariables>
+            <!-- No test asserts a speed, and a warm-up would take most of each cluster's start. -->
+            <SIGNONCE_NODE_JAVA_OPTS>-Dsignonce.warmUpSeconds=0</SIGNONCE_NODE_JAVA_OPTS>
+          </environmentVariables>
           <properties>
             <!-- Every test and life cycle method has this timeout. A separate thread also ends a busy loop. -->
             <configurationParameters>

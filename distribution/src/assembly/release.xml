@@ -10,7 +10,11 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>../cluster/src/main/resources/org/signonce/cluster/local/pre-touch.options</source>
+      <source>../cluster/src/main/resources/org/signonce/cluster/local/heap.options</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
+      <source>../cluster/src/main/resources/org/signonce/cluster/local/server.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>

@@ -66,12 +66,21 @@ public final class Terminal implements AutoCloseable {
                                 ? credential
                                 : null,
                 TerminalObserver.NONE));
+        environment.execute(() -> host.connect(_ -> {}));
         return new Terminal(loop, host, credential);
     }
 
-    /** Connects to the gateways, so that the first tap need not. Returns how many of them can take payments. */
+    /** Waits until the nearest gateways are connected, so that the first tap need not. Returns how many take payments. */
     public int connect() {
         return loop.environment().await(host::connect);
+    }
+
+    /**
+     * Returns false if the next shopper should be asked to tap again, because the gateways are overloaded or silent. Ask once
+     * before each {@link #beginTap}: the shopper's money then does not wait for a reversal.
+     */
+    public boolean hasCapacity() {
+        return loop.environment().callOnLoop(host::hasCapacity);
     }
 
     /** Issues an invoice for {@code amount} minor units, with a payment ID that is valid for this tap alone. */

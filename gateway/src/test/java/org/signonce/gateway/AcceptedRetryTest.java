@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -143,7 +144,18 @@ class AcceptedRetryTest {
                 .toList();
         List<PaymentOutcome> outcomes = new ArrayList<>();
 
-        races.forEach(race -> fixture.gateways[0].getPaymentService().submitPayment(1, race, outcomes::add));
+        races.forEach(race -> fixture.gateways[0]
+                .getPaymentService()
+                .submitPayment(
+                        new PaymentOrigin(
+                                1,
+                                fixture.gatewayMachines
+                                        .getFirst()
+                                        .getEnvironment()
+                                        .getMonotonicNanos(),
+                                PaymentOrigin.UNSTATED_PERCENT),
+                        race,
+                        outcomes::add));
         fixture.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(fixture.gateways[0].getStatus()).containsEntry("payments_in_flight", 0);

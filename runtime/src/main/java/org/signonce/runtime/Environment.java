@@ -67,6 +67,11 @@ public interface Environment extends Executor {
 
     Metrics getMetrics();
 
+    /** Returns false while the process is compiling its hot code, and so can carry only a part of its usual load. */
+    default boolean isWarm() {
+        return true;
+    }
+
     /**
      * Stops the state machine as a crash would: no later task or callback runs and no later message is sent. The call
      * may return, so the caller must return as well.

@@ -12,7 +12,7 @@ import org.signonce.cli.common.Output;
 import org.signonce.cluster.node.NodeContext;
 import org.signonce.cluster.node.NodeInitializer;
 import org.signonce.cluster.node.NodeInitializer.Mode;
-import org.signonce.cluster.node.NodeRunner;
+import org.signonce.cluster.process.NodeRunner;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -3,12 +3,15 @@ package org.signonce.cli.demo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Directories;
 import org.signonce.cluster.Topology;
+import org.signonce.cluster.local.JvmOptions;
+import org.signonce.cluster.local.LaunchOptions;
 import org.signonce.cluster.local.LocalCluster;
 
 /**
@@ -36,7 +39,10 @@ final class DemoDirectory implements AutoCloseable {
 
     /** A signal waits for this method, because its parallel writers would outlive an interruption. */
     synchronized LocalCluster createCluster(Topology topology) throws IOException {
-        return LocalCluster.create(clusterDirectory, topology);
+        LocalCluster cluster = LocalCluster.create(clusterDirectory, topology);
+        var options = new LaunchOptions(LaunchOptions.DEFAULT.mainClass(), List.of(JvmOptions.NO_WARM_UP), List.of());
+        cluster.getDeployment().nodes().forEach(node -> cluster.setLaunchOptions(node, options));
+        return cluster;
     }
 
     /** After a signal this never returns, so the interruption is not reported as an error. */

@@ -1,123 +1,163 @@
 package org.signonce.client.dispatch;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.signonce.client.gateway.GatewayClient;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
-import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
- * Orders the gateways for a partition key: the preferred one, the rest of its group, then the following groups. A
- * gateway that failed is skipped until it answers a probe. Probes run only while traffic would go to it.
+ * Chooses a client's gateways. It keeps three near ones, however many the acquirer has, and uses the others only while
+ * those fail. Gateways that are equally near divide the key space, so that each one's batches go to few shards.
  */
 public final class GatewayRouter {
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+    private static final int KEPT_GATEWAYS = 3;
+
+    /** A client that sends nothing for this long stops probing, and forgets which gateways have failed. */
+    private static final long IDLE_MILLIS = 60_000;
 
     private final Environment environment;
     private final NetworkDirectory directory;
-    private final GatewayClient client;
-    private final List<List<Endpoint>> groups;
-    private final Set<Endpoint> suspended = new HashSet<>();
-    private final Set<Endpoint> probing = new HashSet<>();
+    private final Map<Endpoint, GatewayLink> links = new LinkedHashMap<>();
+
+    /** Spreads clients evenly where more than {@link #KEPT_GATEWAYS} are near. */
+    private final double selectionOffset;
+
+    /** The first {@code preferredCount} take the traffic, and the others follow by distance. */
+    private List<GatewayLink> orderedLinks = List.of();
+
+    private int preferredCount;
+    private long lastUseMillis;
 
     /** Uses only the gateways of the organization {@code acquirer}, or all gateways if it is null. */
     public GatewayRouter(Environment environment, NetworkDirectory directory, @Nullable String acquirer) {
         this.environment = environment;
         this.directory = directory;
-        this.client = new GatewayClient(environment);
-        this.groups = directory.gatewayGroups().stream()
-                .map(NetworkDirectory.GatewayGroup::members)
-                .filter(members ->
-                        acquirer == null || members.getFirst().organization().equals(acquirer))
-                .toList();
-        if (groups.isEmpty()) {
+        this.selectionOffset = environment.getRandom().nextDouble();
+        this.lastUseMillis = environment.getMonotonicMillis();
+        for (int groupIndex = 0; groupIndex < directory.gatewayGroups().size(); groupIndex++) {
+            for (Endpoint gateway : directory.gatewayGroups().get(groupIndex).members()) {
+                if (acquirer == null || gateway.organization().equals(acquirer)) {
+                    links.put(gateway, new GatewayLink(environment, this, gateway, groupIndex));
+                }
+            }
+        }
+        if (links.isEmpty()) {
             throw new IllegalArgumentException("the network directory has no gateway for acquirer=" + acquirer);
         }
+        orderLinks();
     }
 
     /** Returns the best gateway that is not in {@code excluded}, or null if all are. */
     public @Nullable Endpoint selectGateway(long partitionKey, List<Endpoint> excluded) {
-        int firstGroup = directory.getRangeIndex(partitionKey, groups.size());
-        Endpoint firstSuspended = null;
-        for (int groupOffset = 0; groupOffset < groups.size(); groupOffset++) {
-            List<Endpoint> members = groups.get((firstGroup + groupOffset) % groups.size());
-            int firstMember = directory.getRangeIndex(partitionKey, groups.size() * members.size());
-            for (int memberOffset = 0; memberOffset < members.size(); memberOffset++) {
-                Endpoint gateway = members.get((firstMember + memberOffset) % members.size());
-                if (excluded.contains(gateway)) {
-                    continue;
-                }
-                if (suspended.isEmpty() || !suspended.contains(gateway)) {
-                    return gateway;
-                }
-                startProbe(gateway);
-                firstSuspended = firstSuspended == null ? gateway : firstSuspended;
+        lastUseMillis = environment.getMonotonicMillis();
+        int firstIndex = directory.getRangeIndex(partitionKey, preferredCount);
+        GatewayLink best = null;
+        int bestCost = Integer.MAX_VALUE;
+        for (int offset = 0; offset < orderedLinks.size() && bestCost > 0; offset++) {
+            GatewayLink link =
+                    orderedLinks.get(offset < preferredCount ? (firstIndex + offset) % preferredCount : offset);
+            // Within one state, an open connection counts most, and then a group of which no member has failed.
+            int cost = 4 * link.getState().compareTo(GatewayLink.State.READY)
+                    + (offset < KEPT_GATEWAYS ? 0 : 2)
+                    + (sharesGroup(link, excluded) ? 1 : 0);
+            if (cost < bestCost && !excluded.contains(link.endpoint)) {
+                best = link;
+                bestCost = cost;
             }
         }
-        return firstSuspended;
+        return best == null ? null : best.endpoint;
     }
 
     /** Returns the gateway for a retry loop: attempt 0 uses the best one, and later attempts rotate through three. */
     public Endpoint selectGateway(long partitionKey, int attemptIndex) {
-        List<Endpoint> selected = new ArrayList<>(3);
-        while (selected.size() <= attemptIndex % 3) {
-            Endpoint gateway = selectGateway(partitionKey, selected);
-            if (gateway == null) {
-                break;
-            }
-            selected.add(gateway);
+        List<Endpoint> selected = new ArrayList<>(KEPT_GATEWAYS);
+        while (selected.size() <= attemptIndex % Math.min(KEPT_GATEWAYS, links.size())) {
+            selected.add(Objects.requireNonNull(selectGateway(partitionKey, selected)));
         }
-        return selected.get(attemptIndex % 3 % selected.size());
+        return selected.getLast();
     }
 
-    /** Probes every gateway, suspends those that fail, and reports how many answered. */
+    /** Returns false while every gateway is silent or unreachable, so that a payment would fail. */
+    public boolean hasUsableGateway() {
+        lastUseMillis = environment.getMonotonicMillis();
+        return !areAllDown();
+    }
+
+    /** Measures the distance of every gateway, and reports how many take payments. */
     public void probeAll(Consumer<Integer> callback) {
-        List<Endpoint> gateways = groups.stream().flatMap(List::stream).toList();
+        lastUseMillis = environment.getMonotonicMillis();
         List<Boolean> results = new ArrayList<>();
-        gateways.forEach(gateway -> probe(gateway, ready -> {
-            results.add(ready);
-            if (results.size() == gateways.size()) {
-                callback.accept(Collections.frequency(results, true));
+        links.values()
+                .forEach(link -> link.probeGateway(() -> {
+                    results.add(link.getState() != GatewayLink.State.DOWN);
+                    if (results.size() == links.size()) {
+                        callback.accept(Collections.frequency(results, true));
+                    }
+                }));
+    }
+
+    GatewayLink getLink(Endpoint gateway) {
+        return Objects.requireNonNull(links.get(gateway));
+    }
+
+    boolean areAllDown() {
+        for (GatewayLink link : orderedLinks) {
+            if (link.getState() != GatewayLink.State.DOWN) {
+                return false;
             }
-        }));
+        }
+        return true;
     }
 
-    /** Returns all members of the groups of {@code gateways}. */
-    List<Endpoint> listGroupMembers(List<Endpoint> gateways) {
-        return groups.stream()
-                .filter(members -> !Collections.disjoint(members, gateways))
-                .flatMap(List::stream)
-                .toList();
+    boolean isIdle() {
+        return environment.getMonotonicMillis() - lastUseMillis >= IDLE_MILLIS;
     }
 
-    void suspend(Endpoint gateway) {
-        suspended.add(gateway);
-    }
-
-    private void startProbe(Endpoint gateway) {
-        if (probing.add(gateway)) {
-            environment.schedule(PROBE_INTERVAL, () -> probe(gateway, _ -> probing.remove(gateway)));
+    /** Applies new round trips, and disconnects from the other gateways unless a kept one has failed. */
+    void selectNearest() {
+        orderLinks();
+        if (orderedLinks.stream().limit(KEPT_GATEWAYS).allMatch(link -> link.getState() == GatewayLink.State.READY)) {
+            orderedLinks.stream()
+                    .skip(KEPT_GATEWAYS)
+                    .forEach(link -> environment.getNetwork().closeIdleConnection(link.endpoint));
         }
     }
 
-    private void probe(Endpoint gateway, Consumer<Boolean> callback) {
-        client.getTimeBound(gateway, PROBE_TIMEOUT, result -> {
-            boolean ready = result instanceof CallResult.Success;
-            if (ready) {
-                suspended.remove(gateway);
-            } else {
-                suspended.add(gateway);
+    /** A gateway that has not been measured counts as near. */
+    private void orderLinks() {
+        long nearestMillis = links.values().stream()
+                .mapToLong(GatewayLink::getRoundTripMillis)
+                .min()
+                .orElseThrow();
+        List<GatewayLink> near = links.values().stream()
+                .filter(link -> link.getRoundTripMillis() == Long.MAX_VALUE
+                        || link.getRoundTripMillis() - nearestMillis <= GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS)
+                .toList();
+        preferredCount = Math.min(KEPT_GATEWAYS, near.size());
+        Stream<GatewayLink> preferred = IntStream.range(0, preferredCount)
+                .mapToObj(index -> near.get((int) ((index + selectionOffset) * near.size() / preferredCount)));
+        List<GatewayLink> others = new ArrayList<>(links.values());
+        Collections.rotate(others, (int) (selectionOffset * others.size()));
+        others.sort(Comparator.comparingLong(GatewayLink::getRoundTripMillis));
+        orderedLinks = Stream.concat(preferred, others.stream()).distinct().toList();
+    }
+
+    private boolean sharesGroup(GatewayLink link, List<Endpoint> gateways) {
+        for (Endpoint gateway : gateways) {
+            if (getLink(gateway).groupIndex == link.groupIndex) {
+                return true;
             }
-            callback.accept(ready);
-        });
+        }
+        return false;
     }
 }

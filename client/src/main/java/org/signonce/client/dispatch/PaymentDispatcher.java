@@ -2,47 +2,37 @@ package org.signonce.client.dispatch;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
- * Sends payments to gateways in batches, and reports one outcome for each by its deadline. The same bytes go to another
- * gateway at once if the first is unavailable or overloaded, and after the hedge delay if it is silent. That delay is
- * twice the mean latency, so it suits a local network and distant sites alike. One timer serves all payments.
+ * Sends payments to gateways, and reports one outcome for each by its deadline. Payments of one event loop turn share a
+ * request. The same bytes go to another gateway at once if the first is unavailable, and once more if it is silent. A
+ * refusal for overload is not repeated, because that would add to the overload.
  */
 public final class PaymentDispatcher {
-    private static final Duration TICK = Duration.ofMillis(5);
     private static final int MAX_ATTEMPTS = 3;
 
-    /** Only a payment that is accepted quickly earns hedges, so hedging stops in an overload. */
-    private static final double HEDGES_PER_PAYMENT = 0.1;
-
-    private static final double MAX_HEDGE_BUDGET = 5_000;
-    private static final double LATENCY_GAIN = 0.02;
+    /** The gateway's timeout is shorter by this much, so that its answer to a late payment does not pass for silence. */
+    private static final long REPLY_MARGIN_MILLIS = 10;
 
     private final Environment environment;
     private final GatewayRouter router;
     private final GatewayClient client;
+    private final TapThrottle throttle;
     private final long minHedgeDelayMillis;
-
-    /** When each gateway last accepted or refused a payment. */
-    private final Map<Endpoint, Long> lastAnswerMillis = new HashMap<>();
-
-    private Map<Endpoint, List<Dispatch>> unsentByGateway = new LinkedHashMap<>();
-    private List<Dispatch> active = new ArrayList<>();
-    private double hedgeBudget = MAX_HEDGE_BUDGET;
-    private double meanLatencyMillis;
-    private boolean tickScheduled;
+    private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
+    private long lastLatencyMillis;
+    private long lastPartitionKey;
 
     /** One payment in flight. */
     public static final class Dispatch {
@@ -51,9 +41,9 @@ public final class PaymentDispatcher {
         private final long deadlineMillis;
         private final Consumer<PaymentOutcome> callback;
         private final List<Endpoint> gateways = new ArrayList<>(1);
-        private long hedgeTimeMillis;
         private int unansweredCount;
-        private boolean finished;
+        private boolean isHedged;
+        private boolean isFinished;
 
         private Dispatch(
                 PaymentRequest request, long startMillis, long deadlineMillis, Consumer<PaymentOutcome> callback) {
@@ -65,22 +55,35 @@ public final class PaymentDispatcher {
 
         /** Stops further attempts and suppresses the callback. An attempt that was sent may still be accepted. */
         public void cancel() {
-            finished = true;
+            isFinished = true;
         }
 
         private void finish(PaymentOutcome outcome) {
-            finished = true;
+            isFinished = true;
             // No reversal follows a wallet's spend, and one gateway's refusal does not cover another's attempt.
-            boolean undecided = request.credential() == null && gateways.size() > 1 && !outcome.isAccepted();
-            callback.accept(undecided ? PaymentOutcome.PENDING : outcome);
+            boolean isUndecided = request.credential() == null && gateways.size() > 1 && !outcome.isAccepted();
+            callback.accept(isUndecided ? PaymentOutcome.PENDING : outcome);
         }
     }
 
     public PaymentDispatcher(Environment environment, GatewayRouter router, long minHedgeDelayMillis) {
         this.environment = environment;
         this.router = router;
-        this.client = new GatewayClient(environment);
+        this.client = new GatewayClient(environment, REPLY_MARGIN_MILLIS);
+        this.throttle = new TapThrottle(environment);
         this.minHedgeDelayMillis = minHedgeDelayMillis;
+    }
+
+    /** Decides whether to take one more tap: not while no gateway answers, and in an overload only the advised share. */
+    public boolean tryAdmitTap() {
+        if (!router.hasUsableGateway()) {
+            return false;
+        }
+        boolean isAdmitted = throttle.tryAdmit();
+        if (!isAdmitted && throttle.tryBeginRenewal()) {
+            client.fetchAdvice(router.selectGateway(lastPartitionKey, 0), throttle);
+        }
+        return isAdmitted;
     }
 
     /**
@@ -89,152 +92,151 @@ public final class PaymentDispatcher {
      */
     public Dispatch dispatch(PaymentRequest request, long deadlineMillis, Consumer<PaymentOutcome> callback) {
         Dispatch dispatch = new Dispatch(request, environment.getMonotonicMillis(), deadlineMillis, callback);
-
-        active.add(dispatch);
+        lastPartitionKey = request.payment().spend().partitionKey();
         queueAttempt(dispatch);
-        scheduleTick();
         return dispatch;
     }
 
     private boolean queueAttempt(Dispatch dispatch) {
-        dispatch.hedgeTimeMillis = Long.MAX_VALUE;
-        Endpoint gateway = dispatch.gateways.size() == MAX_ATTEMPTS ? null : selectGateway(dispatch);
+        Endpoint gateway = dispatch.gateways.size() == MAX_ATTEMPTS
+                ? null
+                : router.selectGateway(dispatch.request.payment().spend().partitionKey(), dispatch.gateways);
         if (gateway == null) {
             return false;
         }
         dispatch.gateways.add(gateway);
         dispatch.unansweredCount++;
-        if (unsentByGateway.isEmpty()) {
-            environment.execute(this::sendQueued);
+        if (unsentCalls.isEmpty()) {
+            environment.execute(this::sendCalls);
         }
-        unsentByGateway.computeIfAbsent(gateway, _ -> new ArrayList<>()).add(dispatch);
+        unsentCalls
+                .computeIfAbsent(router.getLink(gateway), Call::new)
+                .dispatches
+                .add(dispatch);
         return true;
     }
 
-    /** Two silent gateways suggest that their site is unreachable, so the next attempt prefers another group. */
-    private @Nullable Endpoint selectGateway(Dispatch dispatch) {
-        long partitionKey = dispatch.request.payment().spend().partitionKey();
-        Endpoint gateway = dispatch.unansweredCount < 2
-                ? null
-                : router.selectGateway(partitionKey, router.listGroupMembers(dispatch.gateways));
-        return gateway == null ? router.selectGateway(partitionKey, dispatch.gateways) : gateway;
-    }
-
-    private boolean queueHedge(Dispatch dispatch) {
-        boolean queued = hedgeBudget >= 1 && queueAttempt(dispatch);
-        hedgeBudget -= queued ? 1 : 0;
-        return queued;
-    }
-
-    private void sendQueued() {
-        Map<Endpoint, List<Dispatch>> batches = unsentByGateway;
-        unsentByGateway = new LinkedHashMap<>();
-        long nowMillis = environment.getMonotonicMillis();
-        batches.forEach((gateway, batch) -> {
-            batch.removeIf(dispatch -> dispatch.finished || dispatch.deadlineMillis <= nowMillis);
-            List<PaymentRequest> requests = new ArrayList<>(batch.size());
-            for (Dispatch dispatch : batch) {
-                long remainingMillis = Math.min(dispatch.deadlineMillis - nowMillis, PaymentRequest.MAX_TIMEOUT_MILLIS);
-                requests.add(dispatch.request.withTimeoutMillis((int) remainingMillis));
-                dispatch.hedgeTimeMillis = nowMillis + getHedgeDelayMillis(remainingMillis);
-            }
-            client.submitPayments(
-                    gateway, requests, (index, outcome) -> handleOutcome(batch.get(index), gateway, outcome));
-        });
-    }
-
-    /** The second attempt gets at least half of {@code remainingMillis}, unless the minimum delay takes more. */
-    private long getHedgeDelayMillis(long remainingMillis) {
-        return Math.max(minHedgeDelayMillis, Math.min((long) (2 * meanLatencyMillis), remainingMillis / 2));
-    }
-
-    private void recordAcceptance(Dispatch dispatch, Endpoint gateway, long nowMillis) {
-        if (gateway.equals(dispatch.gateways.getFirst())) {
-            meanLatencyMillis += LATENCY_GAIN * (nowMillis - dispatch.startMillis - meanLatencyMillis);
-        }
-        if (nowMillis - dispatch.startMillis < 3 * minHedgeDelayMillis / 2) {
-            hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGES_PER_PAYMENT);
+    private void sendCalls() {
+        while (!unsentCalls.isEmpty()) {
+            unsentCalls.pollFirstEntry().getValue().send();
         }
     }
 
-    /**
-     * Suspends those of the first {@code attemptCount} gateways of {@code dispatch} that have since answered nothing. One
-     * late payment must not move all traffic away from a gateway that answers the others.
-     */
-    private void suspendSilentGateways(Dispatch dispatch, int attemptCount) {
-        long sinceMillis = dispatch.startMillis + minHedgeDelayMillis / 2;
+    /** Reports those of the first {@code attemptCount} gateways of {@code dispatch} that have been silent. */
+    private void recordSilence(Dispatch dispatch, int attemptCount) {
         for (int index = 0; index < attemptCount; index++) {
-            Endpoint gateway = dispatch.gateways.get(index);
-            if (lastAnswerMillis.getOrDefault(gateway, Long.MIN_VALUE) < sinceMillis) {
-                router.suspend(gateway);
-            }
+            router.getLink(dispatch.gateways.get(index)).recordSilence(dispatch.startMillis + minHedgeDelayMillis / 3);
         }
     }
 
     private void finishAtDeadline(Dispatch dispatch) {
-        if (dispatch.deadlineMillis - dispatch.startMillis > 2 * minHedgeDelayMillis) {
-            suspendSilentGateways(dispatch, dispatch.gateways.size());
+        if (dispatch.deadlineMillis - dispatch.startMillis > minHedgeDelayMillis) {
+            recordSilence(dispatch, dispatch.gateways.size());
         }
         dispatch.finish(dispatch.request.credential() == null ? PaymentOutcome.PENDING : PaymentOutcome.TIMED_OUT);
     }
 
-    private void handleOutcome(Dispatch dispatch, Endpoint gateway, PaymentOutcome outcome) {
-        dispatch.unansweredCount--;
-        RefusalCode refusal = outcome.refusal();
-        boolean gatewayFailed = refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.NO_TIME_BOUND;
-        if (gatewayFailed) {
-            router.suspend(gateway);
+    /** One request to one gateway, with one timer for the hedges and deadlines of its payments. */
+    private final class Call {
+        private final GatewayLink link;
+        private final List<Dispatch> dispatches = new ArrayList<>(1);
+        private Cancellable timer = Cancellable.NONE;
+        private long sentMillis;
+        private int unansweredCount;
+
+        Call(GatewayLink link) {
+            this.link = link;
         }
-        long nowMillis = environment.getMonotonicMillis();
-        if (outcome.isAccepted() || refusal != null) {
-            lastAnswerMillis.put(gateway, nowMillis);
-        }
-        if (dispatch.finished) {
-            return;
-        }
-        if (outcome.isAccepted()) {
-            recordAcceptance(dispatch, gateway, nowMillis);
-        }
-        if (nowMillis > dispatch.deadlineMillis) {
-            finishAtDeadline(dispatch);
-        } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
-            suspendSilentGateways(dispatch, dispatch.gateways.indexOf(gateway));
-            dispatch.finish(outcome);
-        } else {
-            boolean retried = (gatewayFailed || outcome.status() == PaymentOutcome.Status.PENDING)
-                    ? queueAttempt(dispatch)
-                    : refusal == RefusalCode.OVERLOADED && dispatch.gateways.size() == 1 && queueHedge(dispatch);
-            if (!retried && dispatch.unansweredCount == 0) {
-                dispatch.finish(outcome);
+
+        void send() {
+            sentMillis = environment.getMonotonicMillis();
+            expireDispatches(sentMillis);
+            dispatches.removeIf(dispatch -> dispatch.isFinished);
+            List<PaymentRequest> requests = new ArrayList<>(dispatches.size());
+            for (Dispatch dispatch : dispatches) {
+                requests.add(dispatch.request.withTimeoutMillis(Math.clamp(
+                        dispatch.deadlineMillis - sentMillis - REPLY_MARGIN_MILLIS,
+                        1,
+                        PaymentRequest.MAX_TIMEOUT_MILLIS)));
+            }
+            unansweredCount = requests.size();
+            // Twice the last latency suits a local network and distant sites alike, and ends hedging in an overload.
+            scheduleTimer(sentMillis, sentMillis + Math.max(minHedgeDelayMillis, 2 * lastLatencyMillis));
+            if (throttle.needsAdvice()) {
+                client.submitPaymentsWithAdvice(link.endpoint, requests, throttle, this::handleOutcome);
+            } else {
+                client.submitPayments(link.endpoint, requests, this::handleOutcome);
             }
         }
-    }
 
-    private void scheduleTick() {
-        if (!tickScheduled && !active.isEmpty()) {
-            tickScheduled = true;
-            environment.schedule(TICK, this::checkDeadlines);
-        }
-    }
-
-    private void checkDeadlines() {
-        long nowMillis = environment.getMonotonicMillis();
-        List<Dispatch> checked = active;
-        active = new ArrayList<>(checked.size());
-        for (Dispatch dispatch : checked) {
-            if (dispatch.finished) {
-                continue;
+        private void scheduleTimer(long nowMillis, long hedgeMillis) {
+            long dueMillis = Long.MAX_VALUE;
+            for (Dispatch dispatch : dispatches) {
+                dueMillis = dispatch.isFinished
+                        ? dueMillis
+                        : Math.min(dueMillis, Math.min(hedgeMillis, dispatch.deadlineMillis));
             }
-            if (nowMillis >= dispatch.deadlineMillis) {
+            if (dueMillis != Long.MAX_VALUE) {
+                timer = environment.schedule(Duration.ofMillis(dueMillis - nowMillis), () -> handleTimer(hedgeMillis));
+            }
+        }
+
+        private void handleTimer(long hedgeMillis) {
+            long nowMillis = environment.getMonotonicMillis();
+            expireDispatches(nowMillis);
+            for (Dispatch dispatch : dispatches) {
+                if (nowMillis >= hedgeMillis && !dispatch.isFinished && !dispatch.isHedged) {
+                    dispatch.isHedged = true;
+                    queueAttempt(dispatch);
+                }
+            }
+            scheduleTimer(nowMillis, nowMillis >= hedgeMillis ? Long.MAX_VALUE : hedgeMillis);
+        }
+
+        private void expireDispatches(long nowMillis) {
+            for (Dispatch dispatch : dispatches) {
+                if (!dispatch.isFinished && nowMillis >= dispatch.deadlineMillis) {
+                    finishAtDeadline(dispatch);
+                }
+            }
+        }
+
+        private void handleOutcome(int index, PaymentOutcome outcome) {
+            Dispatch dispatch = dispatches.get(index);
+            dispatch.unansweredCount--;
+            if (--unansweredCount == 0) {
+                timer.cancel();
+            }
+            long nowMillis = environment.getMonotonicMillis();
+            RefusalCode refusal = outcome.refusal();
+            boolean isUnavailable = refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.NO_TIME_BOUND;
+            boolean isLate = nowMillis >= dispatch.deadlineMillis;
+            if (isUnavailable) {
+                link.recordUnavailable();
+            } else if (!isLate) {
+                link.recordAnswer();
+                lastLatencyMillis = nowMillis - sentMillis;
+            }
+            if (outcome.indicatesOverload() && dispatch.request.credential() != null) {
+                throttle.recordOverload();
+            }
+            if (dispatch.isFinished) {
+                return;
+            }
+            if (isLate) {
                 finishAtDeadline(dispatch);
-                continue;
+            } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
+                recordSilence(dispatch, dispatch.gateways.indexOf(link.endpoint));
+                dispatch.finish(outcome);
+            } else {
+                boolean hasTimeLeft = dispatch.deadlineMillis - nowMillis > 2 * REPLY_MARGIN_MILLIS;
+                boolean isRetried =
+                        (isUnavailable || (outcome.status() == PaymentOutcome.Status.PENDING && hasTimeLeft))
+                                && queueAttempt(dispatch);
+                if (!isRetried && dispatch.unansweredCount == 0) {
+                    dispatch.finish(outcome);
+                }
             }
-            if (nowMillis >= dispatch.hedgeTimeMillis) {
-                queueHedge(dispatch);
-            }
-            active.add(dispatch);
         }
-        tickScheduled = false;
-        scheduleTick();
     }
 }

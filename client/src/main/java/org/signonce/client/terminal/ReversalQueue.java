@@ -3,13 +3,12 @@ package org.signonce.client.terminal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -20,18 +19,16 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
- * Repeats reversals until each has a ledger receipt. The number in flight is bounded, and rounds slow down while no
- * reversal succeeds, so a backlog cannot keep a recovering gateway or ledger down.
+ * Repeats reversals until each has a ledger receipt. One request at a time carries all that are pending, and a randomized
+ * backoff, which no new reversal resets, keeps thousands of terminals from holding a recovering network down.
  */
 final class ReversalQueue {
-    private static final int MIN_WINDOW = 4;
-    private static final int MAX_WINDOW = 1024;
+    private static final Duration FIRST_DELAY = Duration.ofMillis(250);
+    private static final Duration MAX_DELAY = Duration.ofSeconds(2);
     /** Later reversals drop their lock proofs, which are most of their memory. The gateway fetches them again. */
     private static final int MAX_QUEUED_WITH_PROOFS = 50_000;
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
-    /** Each call to a silent gateway blocks a part of the window until its timeout, so such calls must be rare. */
-    private static final long EXCLUSION_MILLIS = 10_000;
 
     /** One pending reversal. */
     record Reversal(long intentId, ReversalRequest request) {
@@ -52,14 +49,12 @@ final class ReversalQueue {
     private final BiConsumer<Reversal, SettlementOutcome> onFinished;
     private final Backoff backoff;
     private final ArrayDeque<EncodedReversal> queue = new ArrayDeque<>();
-    /** The monotonic time at which each gateway last failed a reversal for a reason of its own. */
-    private final Map<Endpoint, Long> failureTimesMillis = new LinkedHashMap<>();
-
-    /** Grows with each receipt and shrinks with each refusal for overload, which costs the gateway a decode. */
-    private int window = MAX_WINDOW;
+    /** The gateways that have failed a request for a reason of their own since the queue was last empty. */
+    private final List<Endpoint> failedGateways = new ArrayList<>();
 
     private int inFlightCount;
-    private boolean roundScheduled;
+    private boolean wasRoundRefused;
+    private boolean isRoundPending;
 
     ReversalQueue(
             Environment environment,
@@ -71,7 +66,7 @@ final class ReversalQueue {
         this.router = router;
         this.client = new GatewayClient(environment);
         this.onFinished = onFinished;
-        this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.getRandom());
+        this.backoff = new Backoff(FIRST_DELAY, MAX_DELAY, environment.getRandom());
     }
 
     void add(long intentId, ReversalRequest request) {
@@ -83,64 +78,78 @@ final class ReversalQueue {
     }
 
     private void scheduleRound() {
-        if (!roundScheduled && !queue.isEmpty() && inFlightCount < window) {
-            roundScheduled = true;
+        if (!isRoundPending && !queue.isEmpty()) {
+            isRoundPending = true;
             environment.schedule(backoff.nextDelay(), this::sendRound);
         }
     }
 
     private void sendRound() {
-        roundScheduled = false;
-        long nowMillis = environment.getMonotonicMillis();
-        failureTimesMillis.values().removeIf(timeMillis -> nowMillis - timeMillis >= EXCLUSION_MILLIS);
-        List<Endpoint> excluded = new ArrayList<>(failureTimesMillis.keySet());
-        Map<Endpoint, List<Reversal>> batches = new LinkedHashMap<>();
-        for (; inFlightCount < window && !queue.isEmpty(); inFlightCount++) {
+        List<Reversal> batch = new ArrayList<>();
+        // After a round without a receipt, one reversal tests whether the rest are worth sending.
+        int maxSize = wasRoundRefused ? 1 : GatewayMethods.MAX_BATCH_SIZE;
+        while (batch.size() < maxSize && !queue.isEmpty()) {
             EncodedReversal encoded = queue.removeFirst();
-            Reversal reversal = new Reversal(
+            batch.add(new Reversal(
                     encoded.intentId(),
-                    new ByteReader(networkId, encoded.request()).readFully(ReversalRequest::readFrom));
-            batches.computeIfAbsent(selectGateway(reversal, excluded), _ -> new ArrayList<>())
-                    .add(reversal);
+                    new ByteReader(networkId, encoded.request()).readFully(ReversalRequest::readFrom)));
         }
-        batches.forEach((gateway, batch) -> client.reverseTaps(
+        inFlightCount = batch.size();
+        wasRoundRefused = true;
+        Endpoint gateway =
+                selectGateway(batch.getFirst().request().signedSpend().spend().partitionKey());
+        client.reverseTaps(
                 gateway,
                 batch.stream().map(Reversal::toNamedReversal).toList(),
                 CALL_TIMEOUT,
-                (index, outcome) -> handleOutcome(gateway, batch.get(index), outcome)));
+                (index, outcome) -> handleOutcome(gateway, batch.get(index), outcome));
     }
 
     /** Once every gateway has failed, the fault is probably elsewhere, and all are tried again in order. */
-    private Endpoint selectGateway(Reversal reversal, List<Endpoint> excluded) {
-        long partitionKey = reversal.request().signedSpend().spend().partitionKey();
-        Endpoint gateway = router.selectGateway(partitionKey, excluded);
+    private Endpoint selectGateway(long partitionKey) {
+        Endpoint gateway = router.selectGateway(partitionKey, failedGateways);
         if (gateway != null) {
             return gateway;
         }
-        failureTimesMillis.clear();
-        excluded.clear();
-        return selectGateway(reversal, excluded);
+        failedGateways.clear();
+        return selectGateway(partitionKey);
     }
 
     private void handleOutcome(Endpoint gateway, Reversal reversal, SettlementOutcome outcome) {
-        inFlightCount--;
         // A final refusal means that the spend is invalid and can never be settled. A rejected credential says
         // nothing about the spend, so that reversal stays queued.
         RefusalCode refusal = outcome.refusal();
         if (outcome.isReversed()
                 || (refusal != null && !refusal.isRetryable() && refusal != RefusalCode.UNAUTHENTICATED)) {
-            backoff.reset();
-            window = Math.min(MAX_WINDOW, window + 1);
+
+            wasRoundRefused = false;
             onFinished.accept(reversal, outcome);
         } else {
-            if (refusal == RefusalCode.OVERLOADED) {
-                window = Math.max(MIN_WINDOW, window - 2);
-            } else if (refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.UNAUTHENTICATED) {
-                failureTimesMillis.put(gateway, environment.getMonotonicMillis());
+
+            if ((refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.UNAUTHENTICATED)
+                    && !failedGateways.contains(gateway)) {
+                failedGateways.add(gateway);
             }
             queue.addLast(
                     new EncodedReversal(reversal.intentId(), reversal.request().encode()));
         }
-        scheduleRound();
+        if (--inFlightCount == 0) {
+            finishRound();
+        }
+    }
+
+    private void finishRound() {
+        if (!wasRoundRefused) {
+            backoff.reset();
+        }
+        if (queue.isEmpty()) {
+            failedGateways.clear();
+        }
+        if (!wasRoundRefused && queue.size() >= GatewayMethods.MAX_BATCH_SIZE) {
+            sendRound();
+        } else {
+            isRoundPending = false;
+            scheduleRound();
+        }
     }
 }

@@ -18,7 +18,7 @@ public final class Tap {
         final long deadlineMillis;
         final Consumer<TapResult> callback;
         long intentId;
-        long startMillis;
+
         PaymentDispatcher.@Nullable Dispatch dispatch;
 
         Attempt(Payment payment, long deadlineMillis, Consumer<TapResult> callback) {

@@ -8,7 +8,7 @@ import org.signonce.protocol.Committee;
  * The settings of a {@link TerminalHost}.
  *
  * @param acquirer the organization whose gateways to use; null if the network has one acquirer
- * @param throttlesTaps whether the host refuses taps itself in a sustained overload, which spares their reversals
+ * @param throttlesTaps whether {@link TerminalHost#hasCapacity} follows the state and the advice of the gateways
  * @param flushIntervalMicros the least time between two log writes; an idle host writes at once
  * @param maxPendingReversals bounds memory, about 1 kB each; at this backlog taps are refused as overloaded
  * @param extraVotes the votes beyond the threshold that a payment of at least {@code extraVotesMinAmount} needs

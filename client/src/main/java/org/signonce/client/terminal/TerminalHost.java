@@ -32,7 +32,7 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 public final class TerminalHost {
     private static final int MAX_UNDECIDED_TAPS = 100_000;
-    private static final long MIN_HEDGE_DELAY_MILLIS = 100;
+    private static final long MIN_HEDGE_DELAY_MILLIS = 150;
     private static final Duration REVERSAL_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Environment environment;
@@ -43,7 +43,7 @@ public final class TerminalHost {
     private final PaymentDispatcher dispatcher;
     private final IntentLog intents;
     private final ReversalQueue reversals;
-    private final OverloadThrottle throttle = new OverloadThrottle();
+
     private int undecidedTapCount;
     private int pendingReversalCount;
 
@@ -74,19 +74,17 @@ public final class TerminalHost {
         return host;
     }
 
-    /** Connects to the gateways, so that the first tap need not, and reports how many can take payments. */
+    /** Finds the nearest gateways and connects to them, so that the first tap need not. Reports how many take payments. */
     public void connect(Consumer<Integer> callback) {
         router.probeAll(callback);
     }
 
     /**
-     * Returns false if a tap submitted now would be refused as overloaded. Ask before {@link #beginTap}, so that no wallet
-     * signs a spend that is then not sent.
+     * Returns false if the next shopper should be turned away, because the gateways are overloaded or silent. Ask once before
+     * each {@link #beginTap}: a tap that is refused there needs no signature, request or reversal.
      */
     public boolean hasCapacity() {
-        return undecidedTapCount < MAX_UNDECIDED_TAPS
-                && pendingReversalCount < config.maxPendingReversals()
-                && (!config.throttlesTaps() || throttle.tryAdmit(environment.getMonotonicMillis(), undecidedTapCount));
+        return hasMemory() && (!config.throttlesTaps() || dispatcher.tryAdmitTap());
     }
 
     /** Issues an invoice with a fresh payment ID. The host keeps no state for it, so an unused tap costs nothing. */
@@ -100,13 +98,13 @@ public final class TerminalHost {
         Arguments.requireInRange("timeout in milliseconds", timeout.toMillis(), 1, PaymentRequest.MAX_TIMEOUT_MILLIS);
         RefusalCode mismatch = tap.checkSpend(payment.spend());
         tap.consumed = true;
-        if (mismatch != null || !hasCapacity()) {
+        if (mismatch != null || !hasMemory()) {
             RefusalCode refusal = mismatch != null ? mismatch : RefusalCode.OVERLOADED;
             environment.execute(() -> callback.accept(new TapResult(TapResult.Status.REFUSED, refusal, false)));
             return;
         }
         var attempt = new Tap.Attempt(payment, environment.getMonotonicMillis() + timeout.toMillis(), callback);
-        attempt.startMillis = environment.getMonotonicMillis();
+
         tap.attempt = attempt;
         undecidedTapCount++;
         attempt.intentId = intents.openIntent(payment.signedSpend(), () -> sendPayment(tap, attempt));
@@ -166,6 +164,10 @@ public final class TerminalHost {
         intents.awaitDurable(onDurable);
     }
 
+    private boolean hasMemory() {
+        return undecidedTapCount < MAX_UNDECIDED_TAPS && pendingReversalCount < config.maxPendingReversals();
+    }
+
     private void sendPayment(Tap tap, Tap.Attempt attempt) {
         if (tap.attempt == null) {
             // The result promises a reversal, so it had to wait until the intent would survive a crash.
@@ -184,8 +186,7 @@ public final class TerminalHost {
     private void decideTap(Tap tap, Tap.Attempt attempt, PaymentOutcome outcome) {
         tap.attempt = null;
         undecidedTapCount--;
-        long nowMillis = environment.getMonotonicMillis();
-        throttle.recordOutcome(nowMillis, outcome, nowMillis - attempt.startMillis, undecidedTapCount);
+
         if (outcome.isAccepted()) {
             intents.closeIntent(attempt.intentId, () -> attempt.callback.accept(TapResult.ACCEPTED));
         } else if (outcome.refusal() != null) {

@@ -6,8 +6,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.crypto.Hash;
@@ -31,6 +34,7 @@ final class ScriptedGateways {
     PaymentOutcome paymentOutcome = PaymentOutcome.ACCEPTED;
     SettlementOutcome reversalOutcome = SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
     int submitCallCount;
+    int admitPercent = AdvisedOutcomes.ADMIT_ALL;
 
     boolean lacksReversalMethod;
 
@@ -40,14 +44,21 @@ final class ScriptedGateways {
     }
 
     void serve(Endpoint endpoint, Environment environment) {
-        environment.getNetwork().register(GatewayMethods.SUBMIT_PAYMENTS, (_, requests, responder) -> {
-            submitCallCount++;
-            requests.forEach(request ->
-                    submissions.add(new Submission(endpoint, request.payment().id())));
-            List<PaymentOutcome> outcomes = Collections.nCopies(requests.size(), paymentOutcome);
-            environment.schedule(
-                    delayByGateway.getOrDefault(endpoint, Duration.ZERO), () -> responder.respond(outcomes));
-        });
+        environment
+                .getNetwork()
+                .register(
+                        GatewayMethods.SUBMIT_PAYMENTS,
+                        (_, requests, responder) ->
+                                handlePayments(endpoint, environment, requests, responder::respond));
+        environment
+                .getNetwork()
+                .register(
+                        GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE,
+                        (_, advised, responder) -> handlePayments(
+                                endpoint,
+                                environment,
+                                advised.requests(),
+                                outcomes -> responder.respond(new AdvisedOutcomes(outcomes, admitPercent))));
         environment.getNetwork().register(GatewayMethods.REVERSE_PAYMENTS, (_, requests, responder) -> {
             if (lacksReversalMethod) {
                 responder.fail(ErrorCode.UNKNOWN_METHOD, "the scripted gateway lacks the method");
@@ -56,7 +67,6 @@ final class ScriptedGateways {
             requests.forEach(reversal -> reversals.add(reversal.request()));
             responder.respond(Collections.nCopies(requests.size(), reversalOutcome));
         });
-        environment.getNetwork().register(GatewayMethods.GET_TIME_BOUND, (_, _, responder) -> responder.respond(1L));
     }
 
     List<Hash> listSubmittedIds() {
@@ -65,5 +75,17 @@ final class ScriptedGateways {
 
     List<Hash> listReversedIds() {
         return reversals.stream().map(request -> request.signedSpend().id()).toList();
+    }
+
+    private void handlePayments(
+            Endpoint endpoint,
+            Environment environment,
+            List<PaymentRequest> requests,
+            Consumer<List<PaymentOutcome>> onReply) {
+        submitCallCount++;
+        requests.forEach(request ->
+                submissions.add(new Submission(endpoint, request.payment().id())));
+        List<PaymentOutcome> outcomes = Collections.nCopies(requests.size(), paymentOutcome);
+        environment.schedule(delayByGateway.getOrDefault(endpoint, Duration.ZERO), () -> onReply.accept(outcomes));
     }
 }

@@ -250,11 +250,11 @@ class TerminalHostTest {
     }
 
     @Test
-    void triesOneOtherGatewayAfterAnOverloadRefusal() {
+    void doesNotRepeatAPaymentThatWasRefusedForOverload() {
         gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
 
         assertThat(tapOnce().refusal()).isEqualTo(RefusalCode.OVERLOADED);
-        assertThat(gateways.submissions).hasSize(2).doesNotHaveDuplicates();
+        assertThat(gateways.submissions).hasSize(1);
     }
 
     @Test

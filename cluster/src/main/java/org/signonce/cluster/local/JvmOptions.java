@@ -28,10 +28,14 @@ public final class JvmOptions {
             "-XX:+UseCompactObjectHeaders",
             "-Dio.netty.leakDetection.level=disabled");
 
+    /** Makes a node report ready without warming up, for a cluster that carries little load. */
+    public static final String NO_WARM_UP = "-Dsignonce.warmUpSeconds=0";
+
     private static final String USER_OPTIONS_VARIABLE = "SIGNONCE_NODE_JAVA_OPTS";
     private static final int SMALL_MACHINE_CORES = 4;
-    private static final long MIN_INITIAL_HEAP_MIB = 256;
-    private static final long MAX_YOUNG_HEAP_MIB = 256;
+    /** The heap that heap.options touches at the start. */
+    private static final long INITIAL_HEAP_MIB = 640;
+
     private static final long MIB = 1 << 20;
 
     private JvmOptions() {}
@@ -67,33 +71,23 @@ public final class JvmOptions {
                 .map(entry -> Path.of(entry).toAbsolutePath().toString());
     }
 
-    /** {@code reservedHeapMib} is the heap that a guarantor or watchtower touches at its start, or 0. Others touch half. */
-    static List<String> createNodeOptions(Topology topology, Role role, int nodeCount, long reservedHeapMib) {
+    /** Returns the options of {@code signonce start}, as far as the machine can afford them for {@code nodeCount} nodes. */
+    static List<String> createNodeOptions(Topology topology, Role role, int nodeCount) {
         List<String> options = new ArrayList<>(REQUIRED);
         // The heap limit is a ceiling, not a reservation: only a few nodes of a cluster ever approach it.
         long memoryMib =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / MIB;
         long heapMib = topology.heapMib().getOrDefault(role, (int) Math.max(256, 2 * memoryMib / nodeCount));
         options.add("-Xmx" + heapMib + "m");
-        // A memory-mapped statistics file can block a safepoint behind the disk writes of the whole cluster.
-        options.add("-XX:+PerfDisableSharedMem");
+        options.addAll(readOptions("server.options"));
         if (isSmallMachine()) {
             // Dozens of optimizing compilers would take the few cores away from the payments.
-            options.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn24m", "-XX:TieredStopAtLevel=1"));
+            options.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn24m", "-XX:TieredStopAtLevel=1", NO_WARM_UP));
         } else {
-            options.addAll(List.of(
-                    "-XX:+UseG1GC",
-                    "-XX:MaxGCPauseMillis=20",
-                    "-XX:ParallelGCThreads=4",
-                    "-XX:ConcGCThreads=1",
-                    "-XX:CICompilerCount=3"));
-            long roleMib = role == Role.GATEWAY || role == Role.LEDGER ? reservedHeapMib / 2 : reservedHeapMib;
-            long initialMib =
-                    Math.min(heapMib, Math.max(MIN_INITIAL_HEAP_MIB, Math.min(roleMib, memoryMib / 2 / nodeCount)));
-            options.add("-Xms" + initialMib + "m");
-            if (initialMib > MIN_INITIAL_HEAP_MIB
+            options.addAll(List.of("-XX:MaxGCPauseMillis=20", "-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
+            if (Math.min(heapMib, memoryMib / 2 / nodeCount) >= INITIAL_HEAP_MIB
                     && System.getProperty("os.name").equals("Linux")) {
-                options.addAll(createPreTouchOptions(initialMib));
+                options.addAll(readOptions("heap.options"));
             }
         }
         String userOptions = Objects.requireNonNullElse(System.getenv(USER_OPTIONS_VARIABLE), "");
@@ -103,15 +97,11 @@ public final class JvmOptions {
         return options;
     }
 
-    private static List<String> createPreTouchOptions(long initialMib) {
-        try (InputStream input = Objects.requireNonNull(JvmOptions.class.getResourceAsStream("pre-touch.options"))) {
-            return Stream.concat(
-                            new String(input.readAllBytes(), StandardCharsets.UTF_8)
-                                    .lines()
-                                    .filter(line -> line.startsWith("-")),
-                            Stream.of(
-                                    "-Xmn" + Math.min(MAX_YOUNG_HEAP_MIB, initialMib / 3) + "m",
-                                    "-XX:MinHeapFreeRatio=0"))
+    private static List<String> readOptions(String resourceName) {
+        try (InputStream input = Objects.requireNonNull(JvmOptions.class.getResourceAsStream(resourceName))) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
                     .toList();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

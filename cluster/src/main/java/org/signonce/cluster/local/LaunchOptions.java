@@ -10,7 +10,7 @@ import java.util.List;
  */
 public record LaunchOptions(String mainClass, List<String> jvmOptions, List<String> arguments) {
     public static final LaunchOptions DEFAULT =
-            new LaunchOptions("org.signonce.cluster.node.NodeMain", List.of(), List.of());
+            new LaunchOptions("org.signonce.cluster.process.NodeMain", List.of(), List.of());
 
     public LaunchOptions {
         jvmOptions = List.copyOf(jvmOptions);

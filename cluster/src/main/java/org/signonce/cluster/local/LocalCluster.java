@@ -44,7 +44,6 @@ public final class LocalCluster implements AutoCloseable {
     private final ClassDataArchive archive = new ClassDataArchive();
     private final @Nullable PortReservation ports;
     private @Nullable Watchdog watchdog;
-    private volatile long reservedHeapMib;
 
     private LocalCluster(Deployment deployment, @Nullable PortReservation ports) {
         this.deployment = deployment;
@@ -104,11 +103,6 @@ public final class LocalCluster implements AutoCloseable {
             watchdog.disarm();
             watchdog = null;
         }
-    }
-
-    /** Makes later starts touch this much heap, as far as memory allows. They take longer, and then pause less under load. */
-    public void reserveHeap(long heapMib) {
-        reservedHeapMib = heapMib;
     }
 
     /** Sets how every later start of {@code node} through this object runs it. */
@@ -260,7 +254,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private List<String> createJvmOptions(NodeSpec node) {
         List<String> options = new ArrayList<>(JvmOptions.createNodeOptions(
-                deployment.topology(), node.role(), deployment.nodes().size(), reservedHeapMib));
+                deployment.topology(), node.role(), deployment.nodes().size()));
         if (JvmOptions.isSmallMachine()) {
             options.add(archive.createJvmOption(getClassListFile(node)));
         }

@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * class through {@link java.util.ServiceLoader}, which starts faster than an XML file.
  */
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
+    /** The threads of a warm-up network have this prefix. Their events say nothing about the node, and are dropped. */
+    public static final String WARM_UP_THREAD_PREFIX = "warm-up-";
+
     private static final String LEVEL_VARIABLE = "SIGNONCE_LOG_LEVEL";
 
     @Override
@@ -28,7 +31,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 
-    static void switchToJson(String nodeName) {
+    public static void switchToJson(String nodeName) {
         installAppender(
                 (LoggerContext) LoggerFactory.getILoggerFactory(), Level.INFO, event -> formatJson(nodeName, event));
     }
@@ -58,7 +61,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         encoder.setLayout(new LayoutBase<>() {
             @Override
             public String doLayout(ILoggingEvent event) {
-                return formatter.apply(event);
+                return event.getThreadName().startsWith(WARM_UP_THREAD_PREFIX) ? "" : formatter.apply(event);
             }
         });
         var appender = new ConsoleAppender<ILoggingEvent>();

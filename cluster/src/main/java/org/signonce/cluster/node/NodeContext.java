@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.signonce.cluster.FileReloader;
 import org.signonce.cluster.KeyFiles;
@@ -31,6 +32,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.tls.TlsIdentity;
@@ -39,6 +41,10 @@ import org.signonce.watchtower.WatchtowerNode;
 
 /** A node's configuration together with the files that it names. */
 public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory directory, TlsIdentity identity) {
+    /** More threads cost more wake-ups than they add capacity. See journal/io-threads.md. */
+    private static final int GATEWAY_IO_THREADS =
+            Integer.getInteger("io", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3));
+
     public static NodeContext load(Path configFile) {
         return load(configFile, Map.of());
     }
@@ -64,6 +70,23 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
     public SigningKey readSigningKey() {
         return KeyFiles.readSigningKey(
                 configFile.resolveSibling(NodeConfig.requireKey("signing_key_file", config.signingKeyFile())));
+    }
+
+    /** Returns a builder of this node's environment; {@code name} labels its threads. */
+    public EnvironmentBuilder createEnvironmentBuilder(String name) {
+        return ProductionEnvironment.builder(name, directory)
+                .setIdentity(identity)
+                .openDataDirectory(getDataDirectory())
+                .setIoThreadCount(config.role() == Role.GATEWAY ? GATEWAY_IO_THREADS : 0);
+    }
+
+    /** Creates the node on the event loop, recovers its state and listens. Blocks. */
+    public Node startNode(
+            ProductionEnvironment environment, BiFunction<NodeContext, ProductionEnvironment, Node> factory) {
+        Node node = environment.callOnLoop(() -> factory.apply(this, environment));
+        environment.runOnLoop(node::start);
+        environment.listen(getListenHost(), getEndpoint().port());
+        return node;
     }
 
     /** Creates the configured role on {@code environment}, without starting it. */
@@ -140,12 +163,15 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         if (config.httpPort() == null) {
             return gateway;
         }
-        var address = new InetSocketAddress(
-                Objects.requireNonNullElse(config.listenHost(), getEndpoint().host()), config.httpPort());
+        var address = new InetSocketAddress(getListenHost(), config.httpPort());
         return new HttpGatewayNode(production, gateway, directory, identity, address);
     }
 
     private <T> T readSettings(T defaults, Class<T> type) {
         return NodeConfig.applySection(configFile + " settings", config.settings(), defaults, type);
+    }
+
+    private String getListenHost() {
+        return Objects.requireNonNullElse(config.listenHost(), getEndpoint().host());
     }
 }

@@ -65,7 +65,7 @@ public final class NodeInitializer {
     }
 
     /** Throws unless the data directory was initialized, completely, for this node of this network. */
-    static void requireInitialized(NodeContext context) {
+    public static void requireInitialized(NodeContext context) {
         Path file = context.getDataDirectory().resolve(IDENTITY_FILE);
         if (!Files.exists(file)) {
             throw new ConfigException(

@@ -7,17 +7,17 @@ import org.signonce.protocol.Committee;
 /**
  * The tuning of one gateway. A configuration file overrides keys of {@link #DEFAULTS}.
  *
- * @param maxBatchSize the largest number of payments in one vote request
- * @param batchIntervalMicros the least time between two batches of one committee, unless a batch is full
+ * @param maxBatchSize the largest number of payments in one batch
+ * @param batchIntervalMicros the time between two batches of one committee; under load it is three times as long
  * @param replyLingerMillis how long a decided payment waits for the others of its request
  * @param askAllGuarantors whether every operator is asked at once, not a quorum first. It removes the hedge delay when an
  *     operator stalls, and is off because it costs n / k times the guarantors' work. Turn it on where capacity is ample
  *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
  * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
  * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
- * @param minPaymentsInFlight the lowest value at which a committee's adaptive limit on undecided payments starts
+ * @param minPaymentsInFlight how many payments a committee may always work on at once, however few it has accepted
  * @param maxPaymentsInFlight the limit on undecided payments of all committees
- * @param deadlineMillis the latency at which a payment is too late; the adaptive limit refuses what would exceed it
+ * @param deadlineMillis the latency at which a payment is too late; in an overload, accepted payments stay below it
  * @param extraVoteAmount the amount from which {@code extraVotes} applies
  * @param extraVotes the number of votes beyond the threshold that such a payment requires
  * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
@@ -40,7 +40,7 @@ public record GatewayConfig(
         long maxOutboxBytes,
         int minQuorumOverlap) {
     public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(512, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 1L << 50, 1);
+            new GatewayConfig(1_024, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 1L << 50, 1);
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);

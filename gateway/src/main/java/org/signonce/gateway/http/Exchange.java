@@ -14,16 +14,22 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.UncheckedIOException;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.runtime.config.Json;
 
 /** Sends the response to one request: either whole, or as a stream. Writes to a closed connection are discarded. */
 final class Exchange {
+    static final String ADMIT_PERCENT_HEADER = "Signonce-Admit-Percent";
+
     private final Channel channel;
     private final HttpConnection connection;
     private final boolean keepsAlive;
+    private final long arrivalNanos;
+    private int admitPercent = AdvisedOutcomes.ADMIT_ALL;
     private boolean isStreaming;
 
-    Exchange(Channel channel, HttpConnection connection, boolean keepsAlive) {
+    Exchange(Channel channel, HttpConnection connection, long arrivalNanos, boolean keepsAlive) {
+        this.arrivalNanos = arrivalNanos;
         this.channel = channel;
         this.connection = connection;
         this.keepsAlive = keepsAlive;
@@ -35,6 +41,15 @@ final class Exchange {
 
     long getConnectionId() {
         return connection.getId();
+    }
+
+    long getArrivalNanos() {
+        return arrivalNanos;
+    }
+
+    /** Sets the share of its next taps that the response advises the terminal to take. */
+    void setAdmitPercent(int admitPercent) {
+        this.admitPercent = admitPercent;
     }
 
     void sendJson(Object body) {
@@ -55,7 +70,11 @@ final class Exchange {
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
         HttpUtil.setContentLength(response, body.length);
         setHeaders(response, contentType);
-        writeMessage(response, this::finishResponse);
+        writeMessage(
+                response,
+                status == HttpResponseStatus.SERVICE_UNAVAILABLE.code() && keepsAlive
+                        ? connection::finishRefusedExchange
+                        : this::finishResponse);
     }
 
     void startStream(String contentType) {
@@ -94,6 +113,12 @@ final class Exchange {
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
         if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        if (admitPercent < AdvisedOutcomes.ADMIT_ALL) {
+            response.headers().setInt(ADMIT_PERCENT_HEADER, admitPercent);
+            if (response.status().code() >= 500) {
+                response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+            }
         }
         HttpUtil.setKeepAlive(response, keepsAlive);
         connection.countResponse(response.status().code());

@@ -17,18 +17,22 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.production.NettyChannels;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads the requests of one connection and serves them one at a time. It authenticates a request before it buffers the
- * body, and stops reading while a pipelined request waits.
+ * body, and stops reading while pipelined requests wait. TLS and the HTTP codec run on the channel's thread, whose
+ * callbacks pass each message to the event loop.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_BODY_BYTES = 1 << 20;
@@ -36,8 +40,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** For the handshake and the first request's head, and for each body. */
     private static final long READ_TIMEOUT_MILLIS = 10_000;
 
-    /** Between requests, and between the writes of a response. */
-    private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+    /** Between the writes of a response. Between requests there is no timeout, so a quiet gate needs no new handshake. */
+    private static final long WRITE_TIMEOUT_MILLIS = 120_000;
+
+    private static final Duration DELAY_AFTER_REFUSAL = Duration.ofMillis(100);
+
+    /** Reading stops while the event loop has not handled this many messages. */
+    private static final int MAX_PENDING_MESSAGES = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final ApiError BODY_TOO_LARGE =
@@ -47,7 +56,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpServer server;
     private final Channel channel;
     private final long id;
-    private final ArrayDeque<HttpObject> pipelined = new ArrayDeque<>();
+    private final ArrayDeque<Input> pipelined = new ArrayDeque<>();
+    private final AtomicInteger pendingMessageCount = new AtomicInteger();
     private final ArrayDeque<Runnable> endListeners = new ArrayDeque<>();
     private State state = State.READING;
     private @Nullable PartialRequest partial;
@@ -61,6 +71,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         REJECTED
     }
 
+    private record Input(HttpObject message, long arrivalNanos) {}
+
     private record PartialRequest(ApiRequest request, Router.RequestHandler handler, ByteArrayOutputStream body) {}
 
     HttpConnection(Environment environment, HttpServer server, Channel channel, long id) {
@@ -73,20 +85,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (state == State.RESPONDING) {
-            pipelined.add((HttpObject) message);
-            channel.config().setAutoRead(false);
-        } else {
-            handleMessage((HttpObject) message);
-        }
+        var input = new Input(
+                (HttpObject) message, message instanceof LastHttpContent ? NettyChannels.readArrivalNanos(channel) : 0);
+        pendingMessageCount.incrementAndGet();
+        updateAutoRead();
+        environment.execute(() -> {
+            pipelined.add(input);
+            handlePipelined();
+        });
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        state = State.REJECTED;
-        pipelined.forEach(ReferenceCountUtil::release);
-        pipelined.clear();
-        releaseRequest();
+        environment.execute(() -> {
+            state = State.REJECTED;
+            handlePipelined();
+            releaseRequest();
+        });
     }
 
     @Override
@@ -121,13 +136,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Thread-safe. */
     void handleWrite(boolean isSuccess, Runnable onWritten) {
-        if (!isSuccess) {
-            close();
-        } else if (state != State.REJECTED) {
-            setTimeout(IDLE_TIMEOUT_MILLIS);
-            environment.execute(onWritten);
-        }
+        environment.execute(() -> {
+            if (!isSuccess) {
+                close();
+            } else if (state != State.REJECTED) {
+                setTimeout(WRITE_TIMEOUT_MILLIS);
+                onWritten.run();
+            }
+        });
+    }
+
+    /** Delays the next request, which bounds the rate of a terminal that retries without backoff. */
+    void finishRefusedExchange() {
+        environment.schedule(DELAY_AFTER_REFUSAL, () -> finishExchange(/* keepsAlive= */ true));
     }
 
     void finishExchange(boolean keepsAlive) {
@@ -137,13 +160,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         state = State.READING;
-        while (state != State.RESPONDING && !pipelined.isEmpty()) {
-            handleMessage(pipelined.removeFirst());
-        }
-        channel.config().setAutoRead(pipelined.isEmpty());
+        deadlineMillis = Long.MAX_VALUE;
+        handlePipelined();
     }
 
-    private void handleMessage(HttpObject message) {
+    private void handlePipelined() {
+        while (state != State.RESPONDING && !pipelined.isEmpty()) {
+            handleInput(pipelined.removeFirst());
+            if (pendingMessageCount.getAndDecrement() == MAX_PENDING_MESSAGES) {
+                channel.eventLoop().execute(this::updateAutoRead);
+            }
+        }
+    }
+
+    /** Runs on the channel's thread. */
+    private void updateAutoRead() {
+        channel.config().setAutoRead(pendingMessageCount.get() < MAX_PENDING_MESSAGES);
+    }
+
+    private void handleInput(Input input) {
+        HttpObject message = input.message();
         try {
             if (state == State.REJECTED) {
                 return;
@@ -157,6 +193,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             if (message instanceof HttpContent content) {
                 appendContent(Objects.requireNonNull(partial), content);
+            }
+            if (message instanceof LastHttpContent) {
+                dispatchRequest(Objects.requireNonNull(partial), input.arrivalNanos());
             }
         } catch (ApiException exception) {
             rejectConnection(exception.getError());
@@ -172,7 +211,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (!head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
             throw new ApiException(ApiError.ofMalformedRequest("the protocol version must be HTTP/1.1"));
         }
-        GatewayCredential credential = server.authenticate(this, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        GatewayCredential credential =
+                server.authenticate(channel, head.headers().get(HttpHeaderNames.AUTHORIZATION));
         var uri = new QueryStringDecoder(head.uri());
         Router.Match match = server.getRouter().matchRoute(head.method(), uri.rawPath());
         if (HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES) {
@@ -199,16 +239,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         reservedBytes += length;
         content.content().readBytes(current.body(), length);
-        if (content instanceof LastHttpContent) {
-            dispatchRequest(current);
-        }
     }
 
-    private void dispatchRequest(PartialRequest current) {
+    private void dispatchRequest(PartialRequest current, long arrivalNanos) {
         state = State.RESPONDING;
-        setTimeout(IDLE_TIMEOUT_MILLIS);
+        setTimeout(WRITE_TIMEOUT_MILLIS);
         var exchange = new Exchange(
-                channel, this, HttpUtil.isKeepAlive(current.request().head()));
+                channel,
+                this,
+                arrivalNanos,
+                HttpUtil.isKeepAlive(current.request().head()));
         try {
             Consumer<Exchange> action = current.handler().prepareAction(current.request());
             environment.execute(() -> action.accept(exchange));
@@ -221,7 +261,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         state = State.REJECTED;
         releaseRequest();
         setTimeout(READ_TIMEOUT_MILLIS);
-        new Exchange(channel, this, /* keepsAlive= */ false).sendError(error);
+        new Exchange(channel, this, environment.getMonotonicNanos(), /* keepsAlive= */ false).sendError(error);
     }
 
     private void releaseRequest() {

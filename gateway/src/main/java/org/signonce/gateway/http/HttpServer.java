@@ -10,25 +10,22 @@ import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.codec.DecodeException;
-import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.metrics.Counter;
-import org.signonce.runtime.production.NettyChannels;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.tls.TlsIdentity;
 
-/** Accepts HTTPS connections on the node's event loop, authenticates requests, and bounds connections and buffers. */
+/** Accepts HTTPS connections, authenticates requests, and bounds their buffers. Used on the event loop. */
 final class HttpServer {
-    private static final int MAX_CONNECTIONS = 16_384;
-    private static final int MAX_CONNECTIONS_PER_MERCHANT = 4096;
+
     private static final int MAX_BUFFERED_BYTES = 32 << 20;
     private static final int MAX_BUFFERED_BYTES_PER_MERCHANT = 8 << 20;
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
@@ -37,19 +34,13 @@ final class HttpServer {
     private final ProductionEnvironment environment;
     private final TokenAuthority tokens;
     private final Router router;
-    private final SequencedSet<HttpConnection> unauthenticated = new LinkedHashSet<>();
-
-    /** A connection counts for the merchant of its first valid API key. */
-    private final Map<HttpConnection, PublicKey> merchantsByConnection = new HashMap<>();
-
-    private final MerchantLimiter connectionLimiter =
-            new MerchantLimiter(MAX_CONNECTIONS, MAX_CONNECTIONS_PER_MERCHANT);
+    private final Set<HttpConnection> connections = new HashSet<>();
     private final MerchantLimiter bodyByteLimiter =
             new MerchantLimiter(MAX_BUFFERED_BYTES, MAX_BUFFERED_BYTES_PER_MERCHANT);
     private final Map<Integer, Counter> responseCounters = new HashMap<>();
 
     /** Negative, and so distinct from the IDs of the binary protocol's connections. */
-    private long lastConnectionId;
+    private final AtomicLong lastConnectionId = new AtomicLong();
 
     HttpServer(ProductionEnvironment environment, TokenAuthority tokens, Router router) {
         this.environment = environment;
@@ -64,10 +55,11 @@ final class HttpServer {
                 .build();
         environment
                 .getMetrics()
-                .registerGauge("signonce_gateway_http_connections", "Open HTTP connections.", this::getConnectionCount);
+                .registerGauge("signonce_gateway_http_connections", "Open HTTP connections.", connections::size);
         closeExpiredConnections();
-        return NettyChannels.bindServer(
-                environment.getEventLoopGroup(), address, channel -> acceptConnection(channel, tlsContext));
+        return environment
+                .getInboundConnections()
+                .bindServer(address, channel -> acceptConnection(channel, tlsContext));
     }
 
     Router getRouter() {
@@ -75,18 +67,12 @@ final class HttpServer {
     }
 
     /** Returns the credential in an Authorization header, or throws {@link ApiException}. */
-    GatewayCredential authenticate(HttpConnection connection, @Nullable String authorization) {
+    GatewayCredential authenticate(Channel channel, @Nullable String authorization) {
         GatewayCredential credential = parseCredential(authorization);
         if (credential == null || !tokens.verify(credential)) {
             throw new ApiException(ApiError.UNAUTHENTICATED);
         }
-        if (unauthenticated.contains(connection)) {
-            if (!connectionLimiter.tryAcquire(credential.merchant(), 1)) {
-                throw new ApiException(ApiError.OVERLOADED);
-            }
-            unauthenticated.remove(connection);
-            merchantsByConnection.put(connection, credential.merchant());
-        }
+        environment.getInboundConnections().markIdentified(channel, /* isEvictable= */ true);
         return credential;
     }
 
@@ -108,38 +94,16 @@ final class HttpServer {
                 .increment();
     }
 
+    /** Runs on the thread of {@code channel}. */
     private void acceptConnection(Channel channel, SslContext tlsContext) {
-        if (getConnectionCount() >= MAX_CONNECTIONS) {
-            // Dropping the oldest connection without an API key keeps idle sockets from locking merchants out.
-            if (unauthenticated.isEmpty()) {
-                var _ = channel.close();
-                return;
-            }
-            unauthenticated.removeFirst().close();
-        }
-        var connection = new HttpConnection(environment, this, channel, --lastConnectionId);
-        unauthenticated.add(connection);
-        var _ = channel.closeFuture().addListener(_ -> removeConnection(connection));
+        var connection = new HttpConnection(environment, this, channel, lastConnectionId.decrementAndGet());
+        environment.execute(() -> connections.add(connection));
+        var _ = channel.closeFuture().addListener(_ -> environment.execute(() -> connections.remove(connection)));
         channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), new HttpServerCodec(), connection);
     }
 
-    private void removeConnection(HttpConnection connection) {
-        unauthenticated.remove(connection);
-        PublicKey merchant = merchantsByConnection.remove(connection);
-        if (merchant != null) {
-            connectionLimiter.release(merchant, 1);
-        }
-    }
-
-    private int getConnectionCount() {
-        return unauthenticated.size() + merchantsByConnection.size();
-    }
-
     private void closeExpiredConnections() {
-        Stream.concat(unauthenticated.stream(), merchantsByConnection.keySet().stream())
-                .filter(HttpConnection::isExpired)
-                .toList()
-                .forEach(HttpConnection::close);
+        connections.stream().filter(HttpConnection::isExpired).toList().forEach(HttpConnection::close);
         environment.schedule(SWEEP_INTERVAL, this::closeExpiredConnections);
     }
 

@@ -1,18 +1,21 @@
 package org.signonce.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -62,8 +65,9 @@ final class SubmissionHandlers {
     }
 
     Consumer<Exchange> preparePayment(ApiRequest request) {
+        int followedPercent = parseFollowedPercent(request);
         PaymentRequest payment = parseSubmission(request.credential(), request.parseBody(FIELDS));
-        return exchange -> submitPayment(exchange, payment, result -> {
+        return exchange -> submitPayment(exchange, followedPercent, payment, result -> {
             switch (result) {
                 case SubmissionResult.Accepted(PaymentView view) -> exchange.sendJson(view);
                 case SubmissionResult.Failed(ApiError error) -> exchange.sendError(error);
@@ -73,6 +77,7 @@ final class SubmissionHandlers {
 
     /** An invalid item fails alone, because its bytes come from a wallet that the merchant does not control. */
     Consumer<Exchange> prepareBatch(ApiRequest request) {
+        int followedPercent = parseFollowedPercent(request);
         JsonNode items = request.parseBody(List.of("payments")).getArray("payments", MAX_BATCH_SIZE);
         Object[] results = new Object[items.size()];
         Map<Integer, PaymentRequest> undecided = new LinkedHashMap<>();
@@ -91,12 +96,22 @@ final class SubmissionHandlers {
             };
             respondIfDecided.run();
             new LinkedHashMap<>(undecided)
-                    .forEach((index, payment) -> submitPayment(exchange, payment, result -> {
+                    .forEach((index, payment) -> submitPayment(exchange, followedPercent, payment, result -> {
                         results[index] = result.toBatchItem();
                         undecided.remove(index);
                         respondIfDecided.run();
                     }));
         };
+    }
+
+    private static int parseFollowedPercent(ApiRequest request) {
+        HttpHeaders headers = request.head().headers();
+        int percent = headers.getInt(Exchange.ADMIT_PERCENT_HEADER, PaymentOrigin.UNSTATED_PERCENT);
+        if (headers.contains(Exchange.ADMIT_PERCENT_HEADER) && (percent < 1 || percent > AdvisedOutcomes.ADMIT_ALL)) {
+            throw new ApiException(
+                    ApiError.ofInvalidParameter(Exchange.ADMIT_PERCENT_HEADER, "must be an integer from 1 to 100"));
+        }
+        return percent;
     }
 
     private PaymentRequest parseSubmission(GatewayCredential credential, Parameters fields) {
@@ -112,12 +127,17 @@ final class SubmissionHandlers {
         return request;
     }
 
-    private void submitPayment(Exchange exchange, PaymentRequest request, Consumer<SubmissionResult> callback) {
-        payments.submitPayment(exchange.getConnectionId(), request, outcome -> {
-            boolean isListening = exchange.isOpen();
-            callback.accept(translateOutcome(request.payment().spend(), outcome));
-            return isListening;
-        });
+    private void submitPayment(
+            Exchange exchange, int followedPercent, PaymentRequest request, Consumer<SubmissionResult> callback) {
+        payments.submitPayment(
+                new PaymentOrigin(exchange.getConnectionId(), exchange.getArrivalNanos(), followedPercent),
+                request,
+                outcome -> {
+                    exchange.setAdmitPercent(payments.getAdmitPercent());
+                    boolean isListening = exchange.isOpen();
+                    callback.accept(translateOutcome(request.payment().spend(), outcome));
+                    return isListening;
+                });
     }
 
     private static SubmissionResult translateOutcome(Spend spend, PaymentOutcome outcome) {

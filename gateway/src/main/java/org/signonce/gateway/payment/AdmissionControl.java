@@ -4,6 +4,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -11,23 +13,19 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Metrics;
 
 /**
- * Decides, before any signature is verified, whether there is capacity for a payment.
- *
- * <p>A merchant is one client. Callers without a credential are together one client, within which each connection gets
- * a fair share, because such a caller can open any number of connections.
+ * The gateway's flow control, all of which acts before any signature is verified. It bounds the undecided payments,
+ * passes them through the {@link PaymentQueue} of their committee, and advises terminals how much to send.
  */
 public final class AdmissionControl {
-    private static final String ANONYMOUS_CLIENT = "anonymous";
-    private static final long CONGESTION_MEMORY_MILLIS = 300;
+    private static final long REFUSAL_MEMORY_MILLIS = 300;
     private static final int MAX_SUSPECT_PAYMENTS = 32;
 
     private final Environment environment;
     private final GatewayConfig config;
     private final Map<Integer, CommitteeLoad> loadsByCommittee = new TreeMap<>();
     private final SuspectClients suspects = new SuspectClients();
-    private final FairShareLimiter<Object> suspectLimiter = new FairShareLimiter<>();
-    private int inFlightCount;
-    private long congestedUntilMillis = Long.MIN_VALUE;
+    private final ClientLimiter suspectPayments = new ClientLimiter();
+    private final ClientLimiter otherPayments = new ClientLimiter();
     private long refusingUntilMillis = Long.MIN_VALUE;
 
     /**
@@ -35,125 +33,99 @@ public final class AdmissionControl {
      *
      * @param isSuspect whether the client was one of the {@link SuspectClients} at admission
      */
-    record Permit(PaymentRequest request, long connectionId, long startMillis, boolean isSuspect) {}
+    record Permit(PaymentRequest request, PaymentOrigin origin, long startMillis, boolean isSuspect) {}
 
-    /** Committees share no guarantors, so each has its own limit. */
-    private record CommitteeLoad(
-            AdaptiveLimit limit, FairShareLimiter<Object> clients, FairShareLimiter<Long> anonymousConnections) {}
+    /** Committees share no guarantors, so each has its own capacity. */
+    private record CommitteeLoad(PaymentQueue queue, LoadAdvisor advisor) {}
 
     public AdmissionControl(Environment environment, GatewayConfig config) {
         this.environment = environment;
         this.config = config;
         Metrics metrics = environment.getMetrics();
-        metrics.registerGauge("signonce_gateway_payments_in_flight", "Admitted payments.", () -> inFlightCount);
+        metrics.registerGauge("signonce_gateway_payments_in_flight", "Admitted payments.", this::getInFlightCount);
         metrics.registerGauge(
-                "signonce_gateway_payment_limit",
-                "The lowest adaptive limit on payments in flight, over all committees.",
-                () -> loadsByCommittee.values().stream()
-                        .mapToInt(load -> load.limit.getLimit(environment.getMonotonicMillis()))
-                        .min()
-                        .orElse(config.maxPaymentsInFlight()));
+                "signonce_gateway_admit_percent",
+                "The share of their taps that terminals are advised to take.",
+                this::getAdmitPercent);
     }
 
     /** Returns whether payments are short of capacity, so that other work should yield. */
     public boolean isCongested() {
-        return environment.getMonotonicMillis() < congestedUntilMillis;
+        return loadsByCommittee.values().stream().anyMatch(load -> load.queue.isLimiting())
+                || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
     }
 
     /** Returns whether the congestion is such that payments are refused, and not only slow. */
     public boolean isRefusing() {
-        return environment.getMonotonicMillis() < refusingUntilMillis;
+        return environment.getMonotonicMillis() < refusingUntilMillis && isCongested();
     }
 
     public int getInFlightCount() {
-        return inFlightCount;
+        return suspectPayments.getTotalCount() + otherPayments.getTotalCount();
     }
 
-    /** Reserves capacity until {@link #release}, or returns null. The committee of the payment must be registered. */
+    /**
+     * Returns the advice of the least loaded committee. A terminal must refuse before it knows the wallet, and the outage of
+     * one committee must not stop the wallets of the others.
+     */
+    int getAdmitPercent() {
+        long nowMillis = environment.getMonotonicMillis();
+        int admitPercent = 0;
+        for (CommitteeLoad load : loadsByCommittee.values()) {
+            if (load.advisor.isActive(nowMillis)) {
+                admitPercent = Math.max(admitPercent, load.advisor.getAdmitPercent());
+            }
+        }
+        return admitPercent == 0 ? AdvisedOutcomes.ADMIT_ALL : admitPercent;
+    }
+
+    /**
+     * Reserves capacity until {@link #release}, or returns null. A request that has spent half of its timeout in this
+     * machine's sockets and task queues is refused, which drains those queues.
+     */
     @Nullable
-    Permit tryAdmit(PaymentRequest request, long connectionId, long nowMillis) {
-        Permit permit = new Permit(request, connectionId, nowMillis, suspects.contains(request, connectionId));
-        if (permit.isSuspect && !suspectLimiter.tryAcquire(getClient(request), MAX_SUSPECT_PAYMENTS)) {
-            return null;
+    Permit tryAdmit(PaymentRequest request, PaymentOrigin origin, long nowMillis) {
+        Permit permit = new Permit(request, origin, nowMillis, suspects.contains(request, origin.connectionId()));
+        long waitMillis = nowMillis - origin.getArrivalMillis();
+        boolean isAdmitted = 2 * waitMillis <= request.timeoutMillis()
+                && (permit.isSuspect
+                        ? suspectPayments.tryAcquire(permit, MAX_SUSPECT_PAYMENTS)
+                        : otherPayments.tryAcquire(permit, config.maxPaymentsInFlight()));
+        // Older requests are the backlog of a pause, which says nothing about the present capacity.
+        if (!isAdmitted && waitMillis < config.deadlineMillis()) {
+            recordOutcome(permit, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), nowMillis);
         }
-        if (tryAcquireSlot(request, connectionId, nowMillis)) {
-            inFlightCount++;
-            return permit;
-        }
-        releaseSuspect(permit);
-        return null;
+        return isAdmitted ? permit : null;
     }
 
-    private boolean tryAcquireSlot(PaymentRequest request, long connectionId, long nowMillis) {
-        CommitteeLoad load = getLoad(request);
-        if (load.limit.isTimeoutTooShort(nowMillis, request.timeoutMillis())) {
-            return false;
+    /** Queues an attempt, whose committee must be registered. {@code listener} is the same in every call. */
+    void queueAttempt(PaymentAttempt attempt, PaymentQueue.Listener listener) {
+        loadsByCommittee
+                .computeIfAbsent(
+                        attempt.getPayment().spend().committeeId(),
+                        _ -> new CommitteeLoad(
+                                new PaymentQueue(environment, config, listener),
+                                new LoadAdvisor(environment.getMonotonicMillis())))
+                .queue
+                .addAttempt(attempt);
+    }
+
+    /** Notes the outcome that the caller gets. */
+    void recordOutcome(Permit permit, PaymentOutcome outcome, long nowMillis) {
+        PaymentRequest request = permit.request;
+        if (outcome.refusal() == RefusalCode.OVERLOADED) {
+            refusingUntilMillis = nowMillis + REFUSAL_MEMORY_MILLIS;
         }
-        int unusedCount = config.maxPaymentsInFlight() - inFlightCount;
-        int limit = Math.min(load.limit.getLimit(nowMillis), load.clients.getTotalCount() + unusedCount);
-        boolean isAnonymous = request.credential() == null;
-        if (isAnonymous && !load.anonymousConnections.tryAcquire(connectionId, Math.ceilDiv(limit, 2))) {
-            return false;
+        GatewayCredential credential = request.credential();
+        CommitteeLoad load = loadsByCommittee.get(request.payment().spend().committeeId());
+        if (credential != null && load != null && (outcome.isAccepted() || outcome.indicatesOverload())) {
+            load.advisor.recordOutcome(nowMillis, credential.token().word0(), permit.origin.followedPercent(), outcome);
         }
-        if (load.clients.tryAcquire(getClient(request), limit)) {
-            return true;
-        }
-        if (isAnonymous) {
-            load.anonymousConnections.release(connectionId);
-        }
-        load.limit.recordRefusal(nowMillis);
-        congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
-        refusingUntilMillis = congestedUntilMillis;
-        return false;
     }
 
     /** Frees the capacity of a payment on which no work remains, which may be after its deadline. */
-    void release(Permit permit, PaymentOutcome outcome, boolean isCertified, long nowMillis) {
-        PaymentRequest request = permit.request;
-        CommitteeLoad load = getLoad(request);
-        if (isCertified) {
-            load.limit.recordCompletion(nowMillis, nowMillis - permit.startMillis, request.timeoutMillis());
-            updateCongestion(load, nowMillis);
-        }
-        load.clients.release(getClient(request));
-        if (request.credential() == null) {
-            load.anonymousConnections.release(permit.connectionId);
-        }
-        releaseSuspect(permit);
-        suspects.recordOutcome(request, permit.connectionId, outcome);
-        inFlightCount--;
-    }
-
-    /** Notes that a payment reached its deadline, while the work on it may continue. */
-    void recordTimeout(Permit permit, long nowMillis) {
-        CommitteeLoad load = getLoad(permit.request);
-        load.limit.recordTimeout(nowMillis, permit.request.timeoutMillis());
-        updateCongestion(load, nowMillis);
-    }
-
-    private void updateCongestion(CommitteeLoad load, long nowMillis) {
-        if (load.limit.isCongested()) {
-            congestedUntilMillis = nowMillis + CONGESTION_MEMORY_MILLIS;
-        }
-    }
-
-    private void releaseSuspect(Permit permit) {
-        if (permit.isSuspect) {
-            suspectLimiter.release(getClient(permit.request));
-        }
-    }
-
-    private static Object getClient(PaymentRequest request) {
-        GatewayCredential credential = request.credential();
-        return credential == null ? ANONYMOUS_CLIENT : credential.merchant();
-    }
-
-    private CommitteeLoad getLoad(PaymentRequest request) {
-        return loadsByCommittee.computeIfAbsent(
-                request.payment().spend().committeeId(),
-                _ -> new CommitteeLoad(
-                        new AdaptiveLimit(config, environment.getMonotonicMillis()),
-                        new FairShareLimiter<>(),
-                        new FairShareLimiter<>()));
+    void release(Permit permit, PaymentOutcome outcome) {
+        (permit.isSuspect ? suspectPayments : otherPayments).release(permit);
+        suspects.recordOutcome(permit.request, permit.origin.connectionId(), outcome);
     }
 }

@@ -24,7 +24,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
  * QUEUED, the first state otherwise, to
  *     VOTING    its batch starts
  *     RESOLVING a lock has expired when its batch starts
- *     FINISHED  there is no time bound when its batch starts
+ *     FINISHED  there is no time bound when its batch starts, or too little time remains to start
  *
  * VOTING to
  *     STORING   it is certified in time, and is neither reversed nor a second spend for its payment ID
@@ -78,6 +78,9 @@ final class PaymentAttempt implements CertificateRequest {
 
     /** See {@link CollectionResult.Refused#isContradicted}. */
     boolean isContradicted;
+
+    /** Set by the {@link PaymentQueue} while the attempt counts against its window. */
+    boolean occupiesWindow;
 
     private final int extraVotes;
     private final List<PaymentListener> listeners = new ArrayList<>(1);

@@ -2,9 +2,7 @@ package org.signonce.gateway.payment;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.signonce.client.receiver.CollectionPurpose;
@@ -58,8 +56,17 @@ public final class PaymentService {
     private final RetryResolver retries;
     private final PaymentMetrics metrics;
     private final AttemptTable attempts = new AttemptTable();
-    private final Map<Integer, PaymentBatcher> batchersByCommittee = new HashMap<>();
-    private final Map<Integer, PaymentBatcher> suspectBatchersByCommittee = new HashMap<>();
+    private final PaymentQueue.Listener queueListener = new PaymentQueue.Listener() {
+        @Override
+        public void startBatch(PaymentQueue.Batch batch) {
+            collectVotes(new RunningBatch(batch));
+        }
+
+        @Override
+        public void refuseAttempt(PaymentAttempt attempt) {
+            finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), environment.getMonotonicMillis());
+        }
+    };
     private boolean isStopping;
 
     public PaymentService(
@@ -91,14 +98,13 @@ public final class PaymentService {
     /**
      * Passes the outcome of {@code request} to {@code listener} exactly once, possibly inside this call, and at the
      * latest shortly after the request's timeout. The outcome is never {@code IN_PROGRESS}.
-     *
-     * @param connectionId distinguishes callers that have no credential
      */
-    public void submitPayment(long connectionId, PaymentRequest request, PaymentListener listener) {
+    public void submitPayment(PaymentOrigin origin, PaymentRequest request, PaymentListener listener) {
+
         long nowMillis = environment.getMonotonicMillis();
         Validation validation = authorizer.checkPayment(request);
         if (validation instanceof Validation.Valid) {
-            validation = admitRequest(connectionId, request, listener, nowMillis);
+            validation = admitRequest(origin, request, listener, nowMillis);
         }
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
             Consumer<PaymentOutcome> deliver = outcome -> {
@@ -106,7 +112,8 @@ public final class PaymentService {
                 listener.onOutcome(outcome);
             };
             if (RetryResolver.mayBeRetry(request, refusal)) {
-                retries.resolveRefusal(request, refusal, false, getDeadlineMillis(request, nowMillis), deliver);
+                retries.resolveRefusal(
+                        request, refusal, false, getDeadlineMillis(request, origin.getArrivalMillis()), deliver);
             } else {
                 deliver.accept(PaymentOutcome.ofRefusal(refusal));
             }
@@ -118,21 +125,24 @@ public final class PaymentService {
         return !isStopping && groupState.isSynchronized() && earlyReversals.isLoaded() && certificates.isWritable();
     }
 
+    /** Returns the share of their taps that terminals should take now. */
+    public int getAdmitPercent() {
+        return admission.getAdmitPercent();
+    }
+
     /** Refuses new payments from now on. Admitted ones continue. */
     public void stopAdmission() {
         isStopping = true;
     }
 
     private Validation admitRequest(
-            long connectionId, PaymentRequest request, PaymentListener listener, long nowMillis) {
+            PaymentOrigin origin, PaymentRequest request, PaymentListener listener, long nowMillis) {
         if (recentSpends.isReversed(request.payment().spend())
                 || earlyReversals.containsSpend(request.payment().spend())) {
             return Validation.ofRefusal(RefusalCode.REVERSED);
         }
         PaymentAttempt running = attempts.findAttempt(request, nowMillis);
-        return running == null
-                ? startAttempt(connectionId, request, listener, nowMillis)
-                : joinAttempt(running, listener);
+        return running == null ? startAttempt(origin, request, listener, nowMillis) : joinAttempt(running, listener);
     }
 
     private Validation joinAttempt(PaymentAttempt attempt, PaymentListener listener) {
@@ -150,7 +160,7 @@ public final class PaymentService {
     }
 
     private Validation startAttempt(
-            long connectionId, PaymentRequest request, PaymentListener listener, long nowMillis) {
+            PaymentOrigin origin, PaymentRequest request, PaymentListener listener, long nowMillis) {
         Spend spend = request.payment().spend();
         if (!isAdmitting()) {
             return Validation.ofRefusal(RefusalCode.UNAVAILABLE);
@@ -167,17 +177,17 @@ public final class PaymentService {
         if (credential != null && recentSpends.isPaymentIdTaken(spend)) {
             return Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
         }
-        AdmissionControl.Permit permit = admission.tryAdmit(request, connectionId, nowMillis);
+        AdmissionControl.Permit permit = admission.tryAdmit(request, origin, nowMillis);
         if (permit == null) {
             return Validation.ofRefusal(RefusalCode.OVERLOADED);
         }
-        long deadlineMillis = getDeadlineMillis(request, nowMillis);
+        long deadlineMillis = getDeadlineMillis(request, origin.getArrivalMillis());
         boolean isMerchantKnown = credential == null || merchants.isRegistered(credential.merchant(), nowMillis);
         PaymentAttempt attempt = new PaymentAttempt(permit, extraVotes, deadlineMillis, isMerchantKnown);
         attempt.tryAddListener(listener);
         attempts.add(attempt);
         if (isMerchantKnown) {
-            queueAttempt(attempt);
+            admission.queueAttempt(attempt, queueListener);
         } else {
             merchants.fetchRegistration(
                     spend.payee().key(),
@@ -187,8 +197,8 @@ public final class PaymentService {
         return Validation.VALID;
     }
 
-    private static long getDeadlineMillis(PaymentRequest request, long nowMillis) {
-        return nowMillis + Math.min(request.timeoutMillis(), MAX_TIMEOUT_MILLIS);
+    private static long getDeadlineMillis(PaymentRequest request, long arrivalMillis) {
+        return arrivalMillis + Math.min(request.timeoutMillis(), MAX_TIMEOUT_MILLIS);
     }
 
     /** The acquirer's demand does not apply to a spend to its owner, which may be leaving a weakened committee. */
@@ -205,24 +215,16 @@ public final class PaymentService {
         switch (registration) {
             case REGISTERED -> {
                 attempt.transitionToQueued();
-                queueAttempt(attempt);
+                admission.queueAttempt(attempt, queueListener);
             }
             case UNREGISTERED ->
-                finishAttempt(
-                        attempt, PaymentOutcome.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED), false, nowMillis);
-            case UNKNOWN -> finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.UNAVAILABLE), false, nowMillis);
+                finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED), nowMillis);
+            case UNKNOWN -> finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.UNAVAILABLE), nowMillis);
         }
     }
 
-    private void queueAttempt(PaymentAttempt attempt) {
-        (attempt.permit.isSuspect() ? suspectBatchersByCommittee : batchersByCommittee)
-                .computeIfAbsent(
-                        attempt.getPayment().spend().committeeId(),
-                        _ -> new PaymentBatcher(environment, config, this::startBatch))
-                .add(attempt);
-    }
-
-    private void startBatch(List<PaymentAttempt> admitted, Runnable onFinished) {
+    private void collectVotes(RunningBatch running) {
+        List<PaymentAttempt> admitted = running.batch.attempts;
         metrics.recordBatchSize(admitted.size());
         long nowMillis = environment.getMonotonicMillis();
         long latestDeadlineMillis = nowMillis;
@@ -230,17 +232,15 @@ public final class PaymentService {
         List<PaymentAttempt> batch = new ArrayList<>(admitted.size());
         for (PaymentAttempt attempt : admitted) {
             if (timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Refused(RefusalCode refusal)) {
-                finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), false, nowMillis);
+                finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
+                running.finishAttempts(List.of(attempt));
             } else {
                 attempt.transitionToVoting(nowMillis);
                 batch.add(attempt);
                 latestDeadlineMillis = Math.max(latestDeadlineMillis, attempt.deadlineMillis);
             }
         }
-        if (batch.isEmpty()) {
-            onFinished.run();
-        } else {
-            RunningBatch running = new RunningBatch(batch, onFinished);
+        if (!batch.isEmpty()) {
             running.expireAttempts();
             receiver.collectCertificates(
                     batch,
@@ -263,11 +263,10 @@ public final class PaymentService {
                     finishAttempt(
                             attempt,
                             isLate ? attempt.getTimeoutOutcome() : PaymentOutcome.ofRefusal(refused.code()),
-                            false,
                             nowMillis);
                 }
                 case CollectionResult.Certified<PaymentAttempt> _
-                when isLate -> finishAttempt(attempt, attempt.getTimeoutOutcome(), true, nowMillis);
+                when isLate -> finishAttempt(attempt, attempt.getTimeoutOutcome(), nowMillis);
                 case CollectionResult.Certified<PaymentAttempt> quorum -> {
                     if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {
                         certified.add(quorum);
@@ -275,11 +274,14 @@ public final class PaymentService {
                 }
             }
         }
-        running.countEnded(decided.size() - certified.size());
+        running.finishAttempts(decided.stream()
+                .map(CollectionResult::request)
+                .filter(attempt -> !attempt.hasCertificate())
+                .toList());
         certificates.storeCertificates(
                 certified, attempt -> attempt.request.credential() != null, (stored, isDurable) -> {
                     acceptStored(stored, isDurable);
-                    running.countEnded(stored.size());
+                    running.finishAttempts(stored);
                 });
     }
 
@@ -294,7 +296,7 @@ public final class PaymentService {
             validation = Validation.require(!recentSpends.isPaymentIdTaken(spend), RefusalCode.WRONG_PAYMENT_ID);
         }
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
-            finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), true, nowMillis);
+            finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
             return false;
         }
         metrics.recordQuorumLatency(nowMillis - attempt.permit.startMillis());
@@ -318,12 +320,12 @@ public final class PaymentService {
                     && timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Valid) {
                 outcome = attempt.getAcceptedOutcome();
             }
-            finishAttempt(attempt, outcome, true, nowMillis);
+            finishAttempt(attempt, outcome, nowMillis);
         }
     }
 
     /** Ends the work on {@code attempt}. If it has expired, its caller already has another outcome. */
-    private void finishAttempt(PaymentAttempt attempt, PaymentOutcome outcome, boolean isCertified, long nowMillis) {
+    private void finishAttempt(PaymentAttempt attempt, PaymentOutcome outcome, long nowMillis) {
         boolean hasExpired = attempt.getOutcome() != null;
         RefusalCode refusal = outcome.refusal();
         if (hasExpired) {
@@ -339,12 +341,13 @@ public final class PaymentService {
             attempt.transitionToFinished(outcome);
             deliverOutcome(attempt, nowMillis);
         }
-        admission.release(attempt.permit, outcome, isCertified, nowMillis);
+        admission.release(attempt.permit, outcome);
     }
 
     private void deliverOutcome(PaymentAttempt attempt, long nowMillis) {
         PaymentOutcome outcome = Objects.requireNonNull(attempt.getOutcome());
         metrics.countOutcome(outcome);
+        admission.recordOutcome(attempt.permit, outcome, nowMillis);
         if (outcome.isAccepted()) {
             metrics.recordAcceptLatency(nowMillis - attempt.permit.startMillis());
         }
@@ -362,31 +365,26 @@ public final class PaymentService {
 
     /** Tracks the attempts of one batch to their end, with one timer for all deadlines. */
     private final class RunningBatch {
-        private final List<PaymentAttempt> batch;
-        private final Runnable onFinished;
+        private final PaymentQueue.Batch batch;
         private Cancellable timer = Cancellable.NONE;
-        private int runningCount;
 
-        RunningBatch(List<PaymentAttempt> batch, Runnable onFinished) {
-            this.onFinished = onFinished;
+        RunningBatch(PaymentQueue.Batch batch) {
             this.batch = batch;
-            this.runningCount = batch.size();
         }
 
-        void countEnded(int count) {
-            runningCount -= count;
-            if (runningCount == 0) {
+        void finishAttempts(List<PaymentAttempt> finished) {
+            batch.finishAttempts(finished);
+            if (batch.isFinished()) {
                 timer.cancel();
-                onFinished.run();
             }
         }
 
         void expireAttempts() {
             long nowMillis = environment.getMonotonicMillis();
             long nextDeadlineMillis = Long.MAX_VALUE;
-            for (PaymentAttempt attempt : batch) {
+            for (PaymentAttempt attempt : batch.attempts) {
                 if (attempt.canExpire() && attempt.deadlineMillis <= nowMillis) {
-                    admission.recordTimeout(attempt.permit, nowMillis);
+
                     attempt.transitionToExpired();
                     deliverOutcome(attempt, nowMillis);
                 } else if (attempt.canExpire()) {

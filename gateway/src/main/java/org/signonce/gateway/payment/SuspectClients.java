@@ -8,8 +8,8 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 
 /**
- * The clients of whose recent payments more than a fifth were forged. One invalid signature makes the verification of
- * its whole batch several times as expensive, so their payments get separate batches and a small limit. A client is a
+ * The clients of whose recent payments more than a fifth were forged. An invalid signature makes the verification of
+ * its whole batch more expensive, so their payments share a small limit. A client is a
  * credential, or the connection of a caller without one.
  */
 final class SuspectClients {

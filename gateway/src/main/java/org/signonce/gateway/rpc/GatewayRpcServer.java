@@ -2,12 +2,15 @@ package org.signonce.gateway.rpc;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -43,7 +46,18 @@ public final class GatewayRpcServer {
 
     public void registerMethods() {
         Network network = environment.getNetwork();
-        network.register(GatewayMethods.SUBMIT_PAYMENTS, this::handlePayments);
+        network.register(
+                GatewayMethods.SUBMIT_PAYMENTS,
+                (caller, requests, responder) -> handlePayments(
+                        caller, requests, PaymentOrigin.UNSTATED_PERCENT, responder, responder::respond));
+        network.register(
+                GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE,
+                (caller, advised, responder) -> handlePayments(
+                        caller,
+                        advised.requests(),
+                        advised.followedPercent(),
+                        responder,
+                        outcomes -> responder.respond(new AdvisedOutcomes(outcomes, payments.getAdmitPercent()))));
         network.register(
                 GatewayMethods.REVERSE_PAYMENTS,
                 (_, requests, responder) -> settlements.reverseTaps(requests, responder::respond));
@@ -68,15 +82,30 @@ public final class GatewayRpcServer {
     }
 
     private void handlePayments(
-            Caller caller, List<PaymentRequest> requests, Responder<List<PaymentOutcome>> responder) {
-        PaymentBatchReply reply = new PaymentBatchReply(environment, replyLinger, requests.size(), responder);
+            Caller caller,
+            List<PaymentRequest> requests,
+            int followedPercent,
+            Responder<?> responder,
+            Consumer<List<PaymentOutcome>> onReply) {
         if (requests.isEmpty()) {
-            reply.send();
+            handleProbe(responder, onReply);
+            return;
         }
+        var origin = new PaymentOrigin(caller.connectionId(), responder.getArrivalNanos(), followedPercent);
+        PaymentBatchReply reply = new PaymentBatchReply(environment, replyLinger, requests.size(), onReply);
         for (int index = 0; index < requests.size(); index++) {
             int outcomeIndex = index;
-            payments.submitPayment(
-                    caller.connectionId(), requests.get(index), outcome -> reply.setOutcome(outcomeIndex, outcome));
+            payments.submitPayment(origin, requests.get(index), outcome -> reply.setOutcome(outcomeIndex, outcome));
+        }
+    }
+
+    private void handleProbe(Responder<?> responder, Consumer<List<PaymentOutcome>> onReply) {
+        if (!payments.isAdmitting() || timeBound.getBoundMillis().isEmpty()) {
+            responder.fail(ErrorCode.UNAVAILABLE, "the gateway takes no payments; see its status");
+        } else if (!environment.isWarm()) {
+            responder.fail(ErrorCode.OVERLOADED, "the gateway is warming up");
+        } else {
+            onReply.accept(List.of());
         }
     }
 }

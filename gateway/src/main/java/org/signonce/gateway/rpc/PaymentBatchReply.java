@@ -3,12 +3,12 @@ package org.signonce.gateway.rpc;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.Responder;
 
 /**
  * The response to one batch of payments. It is sent when all are decided, or a short time after the first is, so a slow
@@ -18,16 +18,16 @@ import org.signonce.runtime.rpc.Responder;
 final class PaymentBatchReply {
     private final Environment environment;
     private final Duration linger;
-    private final Responder<List<PaymentOutcome>> responder;
+    private final Consumer<List<PaymentOutcome>> onReply;
     private final PaymentOutcome[] outcomes;
     private @Nullable Cancellable timer;
     private int undecidedCount;
     private boolean isSent;
 
-    PaymentBatchReply(Environment environment, Duration linger, int size, Responder<List<PaymentOutcome>> responder) {
+    PaymentBatchReply(Environment environment, Duration linger, int size, Consumer<List<PaymentOutcome>> onReply) {
         this.environment = environment;
         this.linger = linger;
-        this.responder = responder;
+        this.onReply = onReply;
         this.outcomes = new PaymentOutcome[size];
         this.undecidedCount = size;
         Arrays.fill(outcomes, PaymentOutcome.IN_PROGRESS);
@@ -52,6 +52,6 @@ final class PaymentBatchReply {
         if (timer != null) {
             timer.cancel();
         }
-        responder.respond(Arrays.asList(outcomes));
+        onReply.accept(Arrays.asList(outcomes));
     }
 }

@@ -6,7 +6,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
@@ -29,6 +32,7 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 public final class GatewayClient {
     private final Environment environment;
+    private final long replyMarginMillis;
 
     /** Receives the outcome of the request at {@code index}. */
     @FunctionalInterface
@@ -36,7 +40,20 @@ public final class GatewayClient {
         void onOutcome(int index, T outcome);
     }
 
+    /** A terminal that takes only the advised share of its taps. */
+    public interface AdviceFollower {
+        int getAdmitPercent();
+
+        void recordAdvice(int admitPercent);
+    }
+
     public GatewayClient(Environment environment) {
+        this(environment, 0);
+    }
+
+    /** The client awaits a payment's outcome {@code replyMarginMillis} longer than the timeout that its request states. */
+    public GatewayClient(Environment environment, long replyMarginMillis) {
+        this.replyMarginMillis = replyMarginMillis;
         this.environment = environment;
     }
 
@@ -47,7 +64,28 @@ public final class GatewayClient {
      */
     public void submitPayments(
             Endpoint gateway, List<PaymentRequest> requests, OutcomeCallback<PaymentOutcome> callback) {
-        splitIntoBatches(requests, callback, (batch, batchCallback) -> submitBatch(gateway, batch, batchCallback));
+        splitIntoBatches(
+                requests, callback, (batch, batchCallback) -> submitBatch(gateway, batch, null, batchCallback));
+    }
+
+    /** Like {@link #submitPayments}, and passes {@link AdvisedOutcomes#admitPercent} of each reply to {@code follower}. */
+    public void submitPaymentsWithAdvice(
+            Endpoint gateway,
+            List<PaymentRequest> requests,
+            AdviceFollower follower,
+            OutcomeCallback<PaymentOutcome> callback) {
+        splitIntoBatches(
+                requests, callback, (batch, batchCallback) -> submitBatch(gateway, batch, follower, batchCallback));
+    }
+
+    /** Passes {@link AdvisedOutcomes#admitPercent} to {@code follower}, unless the call fails. */
+    public void fetchAdvice(Endpoint gateway, AdviceFollower follower) {
+        callWithAdvice(gateway, List.of(), Duration.ofMillis(AdvisedOutcomes.VALIDITY_MILLIS), follower, _ -> {});
+    }
+
+    /** Asks whether {@code gateway} takes payments. See {@link GatewayMethods#SUBMIT_PAYMENTS} for the failures. */
+    public void probeGateway(Endpoint gateway, Duration timeout, Consumer<CallResult<?>> callback) {
+        environment.getNetwork().call(gateway, GatewayMethods.SUBMIT_PAYMENTS, List.of(), timeout, callback::accept);
     }
 
     /**
@@ -104,18 +142,21 @@ public final class GatewayClient {
     }
 
     private void submitBatch(
-            Endpoint gateway, List<PaymentRequest> requests, OutcomeCallback<PaymentOutcome> callback) {
+            Endpoint gateway,
+            List<PaymentRequest> requests,
+            @Nullable AdviceFollower follower,
+            OutcomeCallback<PaymentOutcome> callback) {
         long startMillis = environment.getMonotonicMillis();
         int timeoutMillis = 0;
         for (PaymentRequest request : requests) {
             timeoutMillis = Math.max(timeoutMillis, request.timeoutMillis());
         }
-        Duration timeout = Duration.ofMillis(timeoutMillis);
-        environment.getNetwork().call(gateway, GatewayMethods.SUBMIT_PAYMENTS, requests, timeout, result -> {
+        Duration timeout = Duration.ofMillis(timeoutMillis + replyMarginMillis);
+        Consumer<CallResult<List<PaymentOutcome>>> onResult = result -> {
             switch (checkOutcomeCount(result, requests.size())) {
                 case CallResult.Success<List<PaymentOutcome>> success -> {
                     long elapsedMillis = environment.getMonotonicMillis() - startMillis;
-                    deliverOutcomes(gateway, requests, success.value(), elapsedMillis, callback);
+                    deliverOutcomes(gateway, requests, success.value(), elapsedMillis, follower, callback);
                 }
                 case CallResult.Failure<List<PaymentOutcome>> failure -> {
                     for (int index = 0; index < requests.size(); index++) {
@@ -123,7 +164,33 @@ public final class GatewayClient {
                     }
                 }
             }
-        });
+        };
+        if (follower == null) {
+            environment.getNetwork().call(gateway, GatewayMethods.SUBMIT_PAYMENTS, requests, timeout, onResult);
+        } else {
+            callWithAdvice(gateway, requests, timeout, follower, onResult);
+        }
+    }
+
+    private void callWithAdvice(
+            Endpoint gateway,
+            List<PaymentRequest> requests,
+            Duration timeout,
+            AdviceFollower follower,
+            Consumer<CallResult<List<PaymentOutcome>>> onResult) {
+        environment
+                .getNetwork()
+                .call(
+                        gateway,
+                        GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE,
+                        new AdvisedPayments(requests, follower.getAdmitPercent()),
+                        timeout,
+                        result -> {
+                            if (result instanceof CallResult.Success<AdvisedOutcomes>(AdvisedOutcomes reply)) {
+                                follower.recordAdvice(reply.admitPercent());
+                            }
+                            onResult.accept(result.map(AdvisedOutcomes::outcomes));
+                        });
     }
 
     private void deliverOutcomes(
@@ -131,6 +198,7 @@ public final class GatewayClient {
             List<PaymentRequest> requests,
             List<PaymentOutcome> outcomes,
             long elapsedMillis,
+            @Nullable AdviceFollower follower,
             OutcomeCallback<PaymentOutcome> callback) {
         List<PaymentRequest> followUps = new ArrayList<>();
         List<Integer> followUpIndexes = new ArrayList<>();
@@ -147,7 +215,10 @@ public final class GatewayClient {
         }
         if (!followUps.isEmpty()) {
             submitBatch(
-                    gateway, followUps, (index, outcome) -> callback.onOutcome(followUpIndexes.get(index), outcome));
+                    gateway,
+                    followUps,
+                    follower,
+                    (index, outcome) -> callback.onOutcome(followUpIndexes.get(index), outcome));
         }
     }
 

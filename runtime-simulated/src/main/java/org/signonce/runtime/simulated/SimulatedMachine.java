@@ -134,8 +134,7 @@ public final class SimulatedMachine {
         }
     }
 
-    @Nullable
-    SimulatedEnvironment getEnvironment() {
+    public @Nullable SimulatedEnvironment getEnvironment() {
         return environment;
     }
 

@@ -57,7 +57,7 @@ final class SimulatedTransport implements Transport {
         private final EncodedRequest<?> request;
         private final Consumer<CallResult<byte[]>> onReply;
         private @Nullable SimulatedEnvironment server;
-private long arrivalNanos;
+        private long arrivalNanos;
 
         private Exchange(Endpoint serverEndpoint, EncodedRequest<?> request, Consumer<CallResult<byte[]>> onReply) {
             this.serverEndpoint = serverEndpoint;
@@ -72,7 +72,9 @@ private long arrivalNanos;
                 server = process;
                 process.getTransport().unansweredExchanges.add(this);
                 arrivalNanos = process.getMonotonicNanos();
-process.dispatchTask(() -> process.getNetwork().decodeRequest(caller, request.method().id(), request.body(), this).run());
+                process.dispatchTask(() -> process.getNetwork()
+                        .decodeRequest(caller, request.method().id(), request.body(), this)
+                        .run());
             } else if (machine == null || machine.hasPower()) {
                 refuse("connection refused");
             }
@@ -90,9 +92,13 @@ process.dispatchTask(() -> process.getNetwork().decodeRequest(caller, request.me
             }
         }
 
-        @Override public long getArrivalNanos() { return arrivalNanos; }
+        @Override
+        public long getArrivalNanos() {
+            return arrivalNanos;
+        }
 
-@Override public boolean isOpen() {
+        @Override
+        public boolean isOpen() {
             return !environment.isStopped();
         }
 

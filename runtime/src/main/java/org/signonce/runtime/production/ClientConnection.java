@@ -69,9 +69,11 @@ final class ClientConnection extends FramedConnection {
         return () -> abandonCall(callId);
     }
 
-    boolean isIdle() { return callbacks.isEmpty(); }
+    boolean isIdle() {
+        return callbacks.isEmpty();
+    }
 
-boolean isEstablished() {
+    boolean isEstablished() {
         return isEstablished;
     }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Arguments;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.storage.StorageException;
@@ -21,8 +22,9 @@ public final class EnvironmentBuilder {
 
     int workerCount = Runtime.getRuntime().availableProcessors();
     int ioThreadCount;
-int maxInboundConnections = InboundConnections.computeMaxCount();
-boolean exitsOnHalt;
+    boolean pacesEventLoop;
+    int maxInboundConnections = InboundConnections.computeMaxCount();
+    boolean exitsOnHalt;
     private @Nullable Path dataDirectory;
     private boolean createsDataDirectory;
 
@@ -72,6 +74,12 @@ boolean exitsOnHalt;
     public EnvironmentBuilder setIoThreadCount(int ioThreadCount) {
         Arguments.requireNonNegative("ioThreadCount", ioThreadCount);
         this.ioThreadCount = ioThreadCount;
+        return this;
+    }
+
+    /** Lets events wait up to 2 ms so that they share a wake-up, for a thread that acts as thousands of clients. */
+    public EnvironmentBuilder paceEventLoop() {
+        this.pacesEventLoop = true;
         return this;
     }
 

@@ -1,6 +1,7 @@
 package org.signonce.runtime.production;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -30,9 +31,8 @@ final class EventLoop {
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
     private volatile boolean isStopped;
 
-    EventLoop(String name, Consumer<Throwable> onUncaughtException) {
-        this.group = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory(name + "-loop", true), NettyChannels.createIoHandlerFactory());
+    EventLoop(String name, IoHandlerFactory ioHandlers, Consumer<Throwable> onUncaughtException) {
+        this.group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name + "-loop", true), ioHandlers);
         this.executor = group.next();
         this.onUncaughtException = onUncaughtException;
     }

@@ -2,12 +2,26 @@ package org.signonce.runtime.production;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
 
 /**
  * Accepts the connections of all servers of one process, and keeps their number below the file descriptor limit, so that
- * disk operations and outgoing calls always get a descriptor. At the limit, a new connection replaces the unprotected one
- * whose last input is oldest. Thread-safe.
+ * disk operations and outgoing calls always get a descriptor. At the limit, a new connection replaces the oldest
+ * unidentified one if those hold a quarter of the limit, and else the evictable one whose last input is oldest. Thread-safe.
  */
 public final class InboundConnections {
     /** The descriptors left for files and outgoing connections: this many, or half of the limit if that is less. */
@@ -21,7 +35,9 @@ public final class InboundConnections {
 
     private final EventLoopGroup ioThreads;
     private final int maxCount;
-    private final SequencedMap<Channel, Boolean> evictableChannels = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+    private final SequencedMap<Channel, Boolean> evictableChannels =
+            new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+    private final SequencedSet<Channel> unidentifiedChannels = new LinkedHashSet<>();
     private final InputRecorder inputRecorder = new InputRecorder();
     private int openCount;
 
@@ -66,17 +82,22 @@ public final class InboundConnections {
                 .bind(address);
     }
 
-    /** Exempts {@code channel} from eviction. The caller bounds the number of such channels. */
-    synchronized void protectChannel(Channel channel) {
-        evictableChannels.remove(channel);
+    /** Notes that the client of {@code channel} is known. The caller bounds the channels that are not evictable. */
+    public synchronized void markIdentified(Channel channel, boolean isEvictable) {
+        if (unidentifiedChannels.remove(channel) && isEvictable) {
+            evictableChannels.put(channel, true);
+        }
     }
 
     private synchronized boolean tryReserveDescriptor() {
         if (openCount >= maxCount) {
-            if (evictableChannels.isEmpty() || openCount >= maxCount + MAX_CLOSING_CONNECTIONS) {
+            if ((evictableChannels.isEmpty() && unidentifiedChannels.isEmpty())
+                    || openCount >= maxCount + MAX_CLOSING_CONNECTIONS) {
                 return false;
             }
-            Channel oldest = evictableChannels.pollFirstEntry().getKey();
+            Channel oldest = evictableChannels.isEmpty() || unidentifiedChannels.size() > maxCount / 4
+                    ? unidentifiedChannels.removeFirst()
+                    : evictableChannels.pollFirstEntry().getKey();
             // This skips the TLS closure alert, which a client that does not read could delay.
             oldest.eventLoop().execute(() -> oldest.unsafe().close(oldest.voidPromise()));
         }
@@ -85,7 +106,7 @@ public final class InboundConnections {
     }
 
     private synchronized void trackChannel(Channel channel) {
-        evictableChannels.put(channel, true);
+        unidentifiedChannels.add(channel);
         channel.pipeline().addFirst(inputRecorder);
         channel.closeFuture().addListener(_ -> removeChannel(channel));
     }
@@ -95,6 +116,7 @@ public final class InboundConnections {
     }
 
     private synchronized void removeChannel(Channel channel) {
+        unidentifiedChannels.remove(channel);
         evictableChannels.remove(channel);
         openCount--;
     }

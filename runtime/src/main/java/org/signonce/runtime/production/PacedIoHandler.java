@@ -3,6 +3,7 @@ package org.signonce.runtime.production;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
 
@@ -11,12 +12,15 @@ import java.util.concurrent.locks.LockSupport;
  * message, and would wake the event loop for each. Input after an idle interval is read at once. See journal/io-threads.md.
  */
 final class PacedIoHandler implements IoHandler {
-    private static final long POLL_INTERVAL_NANOS = Long.getLong("pace", 1_000_000);
+    static final IoHandlerFactory FACTORY = executor ->
+            new PacedIoHandler(NettyChannels.createIoHandlerFactory().newHandler(executor));
+
+    private static final long POLL_INTERVAL_NANOS = Long.getLong("pace", 2_000_000);
 
     private final IoHandler delegate;
     private long lastPollNanos = System.nanoTime();
 
-    PacedIoHandler(IoHandler delegate) {
+    private PacedIoHandler(IoHandler delegate) {
         this.delegate = delegate;
     }
 

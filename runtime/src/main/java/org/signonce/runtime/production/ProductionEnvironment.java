@@ -2,6 +2,8 @@ package org.signonce.runtime.production;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -50,8 +53,8 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final TlsContexts tlsContexts;
     private final EventLoop eventLoop;
     private final EventLoopGroup ioThreads;
-private final InboundConnections inboundConnections;
-private final ForkJoinPool workers;
+    private final InboundConnections inboundConnections;
+    private final ForkJoinPool workers;
     private final ExecutorService diskThreads;
     private final RpcNetwork network;
     private final RpcServer server;
@@ -61,6 +64,7 @@ private final ForkJoinPool workers;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Set<Runnable> pendingAborts = ConcurrentHashMap.newKeySet();
     private volatile RuntimeException stopCause;
+    private volatile boolean isWarm = true;
     private @Nullable Storage storage;
 
     ProductionEnvironment(EnvironmentBuilder builder, TlsContexts tlsContexts, @Nullable LocalDisk disk) {
@@ -70,11 +74,14 @@ private final ForkJoinPool workers;
         this.networkId = builder.networkId;
         this.tlsContexts = tlsContexts;
         this.stopCause = new IllegalStateException("environment %s is closed".formatted(name));
-        this.eventLoop = new EventLoop(name, cause -> halt("uncaught exception", cause));
+        this.eventLoop = new EventLoop(
+                name,
+                builder.pacesEventLoop ? PacedIoHandler.FACTORY : NettyChannels.createIoHandlerFactory(),
+                cause -> halt("uncaught exception", cause));
         this.ioThreads = builder.ioThreadCount == 0
                 ? eventLoop.getGroup()
-                : new MultiThreadIoEventLoopGroup(builder.ioThreadCount, new DefaultThreadFactory(name + "-io", true),
-                        executor -> new PacedIoHandler(NettyChannels.createIoHandlerFactory().newHandler(executor)));
+                : new MultiThreadIoEventLoopGroup(
+                        builder.ioThreadCount, new DefaultThreadFactory(name + "-io", true), PacedIoHandler.FACTORY);
         this.inboundConnections = new InboundConnections(ioThreads, builder.maxInboundConnections);
         this.workers =
                 new ForkJoinPool(builder.workerCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
@@ -224,6 +231,16 @@ private final ForkJoinPool workers;
         return metrics;
     }
 
+    @Override
+    public boolean isWarm() {
+        return isWarm;
+    }
+
+    /** Thread-safe. */
+    public void setWarm(boolean isWarm) {
+        this.isWarm = isWarm;
+    }
+
     /** Returns a network that shares no connection with any other of this environment. Use it on the event loop. */
     public ClientNetwork createClientNetwork() {
         var transport = new NettyTransport(this, eventLoop, tlsContexts, networkId);
@@ -277,7 +294,11 @@ private final ForkJoinPool workers;
     }
 
     private void terminate(boolean isHalt) {
-        eventLoop.stop().addListener(_ -> ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).addListener(_ -> releaseResources(isHalt)));
+        eventLoop
+                .stop()
+                .addListener(_ -> ioThreads
+                        .shutdownGracefully(0, 2, TimeUnit.SECONDS)
+                        .addListener(_ -> releaseResources(isHalt)));
         pendingAborts.forEach(Runnable::run);
     }
 

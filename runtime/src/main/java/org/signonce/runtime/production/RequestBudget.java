@@ -34,31 +34,37 @@ final class RequestBudget {
             this.isTrusted = isTrusted;
         }
 
-        boolean tryReserve(long bodyBytes) { synchronized (RequestBudget.this) {
-            long cost = bodyBytes + REQUEST_OVERHEAD_BYTES;
-            if (isClosed || reservedBytes + cost > MAX_CONNECTION_BYTES) {
-                return false;
+        boolean tryReserve(long bodyBytes) {
+            synchronized (RequestBudget.this) {
+                long cost = bodyBytes + REQUEST_OVERHEAD_BYTES;
+                if (isClosed || reservedBytes + cost > MAX_CONNECTION_BYTES) {
+                    return false;
+                }
+                if (!isTrusted && usedBytes + cost > sharedBytes && reservedBytes + cost > sharedBytes / accountCount) {
+                    return false;
+                }
+                reservedBytes += cost;
+                usedBytes += cost;
+                return true;
             }
-            if (!isTrusted && usedBytes + cost > sharedBytes && reservedBytes + cost > sharedBytes / accountCount) {
-                return false;
-            }
-            reservedBytes += cost;
-            usedBytes += cost;
-            return true;
-        }}
+        }
 
-void release(long bodyBytes) { synchronized (RequestBudget.this) {
-            if (!isClosed) {
-                reservedBytes -= bodyBytes + REQUEST_OVERHEAD_BYTES;
-                usedBytes -= bodyBytes + REQUEST_OVERHEAD_BYTES;
+        void release(long bodyBytes) {
+            synchronized (RequestBudget.this) {
+                if (!isClosed) {
+                    reservedBytes -= bodyBytes + REQUEST_OVERHEAD_BYTES;
+                    usedBytes -= bodyBytes + REQUEST_OVERHEAD_BYTES;
+                }
             }
-        }}
+        }
 
-void close() { synchronized (RequestBudget.this) {
-            if (!isClosed) {
-                isClosed = true;
-                usedBytes -= reservedBytes;
-                accountCount--; }
+        void close() {
+            synchronized (RequestBudget.this) {
+                if (!isClosed) {
+                    isClosed = true;
+                    usedBytes -= reservedBytes;
+                    accountCount--;
+                }
             }
         }
     }

@@ -1,7 +1,17 @@
 package org.signonce.runtime.production;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.transport.RpcNetwork;
+
 /** Accepts connections and holds the state that they share. Thread-safe. */
 final class RpcServer {
     private static final long MAX_BUDGET_BYTES = 256 << 20;
@@ -14,7 +24,12 @@ final class RpcServer {
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong nextConnectionId = new AtomicLong();
 
-    RpcServer(EventLoop eventLoop, InboundConnections connections, TlsContexts tlsContexts, RpcNetwork network, @Nullable String organization) {
+    RpcServer(
+            EventLoop eventLoop,
+            InboundConnections connections,
+            TlsContexts tlsContexts,
+            RpcNetwork network,
+            @Nullable String organization) {
         this.eventLoop = eventLoop;
         this.connections = connections;
         this.tlsContexts = tlsContexts;
@@ -35,9 +50,7 @@ final class RpcServer {
     /** Returns the caller of a completed handshake. Anonymous connections cannot displace one with a certificate. */
     Caller identifyCaller(Channel channel, SSLSession session) {
         Caller caller = tlsContexts.identifyCaller(session, nextConnectionId.getAndIncrement());
-        if (!caller.isAnonymous()) {
-            connections.protectChannel(channel);
-        }
+        connections.markIdentified(channel, /* isEvictable= */ caller.isAnonymous());
         return caller;
     }
 

@@ -2,6 +2,7 @@ package org.signonce.runtime.production;
 
 import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -35,7 +36,8 @@ final class ServerConnection extends FramedConnection {
     @Override
     void handleHandshake(SSLSession tlsSession) {
         Caller caller = server.identifyCaller(channel, tlsSession);
-        RequestBudget.Account account = server.getQuotas().openAccount(caller, () -> runOnChannelThread(this::handleEviction));
+        RequestBudget.Account account =
+                server.getQuotas().openAccount(caller, () -> runOnChannelThread(this::handleEviction));
         session = new Session(caller, account);
         channel.closeFuture().addListener(_ -> server.getQuotas().closeAccount(caller, account));
     }
@@ -124,7 +126,8 @@ final class ServerConnection extends FramedConnection {
             }
         };
         eventLoop.runTask(() -> {
-            Runnable handler = server.getNetwork().decodeRequest(current.caller(), header.methodId(), body, replyChannel);
+            Runnable handler =
+                    server.getNetwork().decodeRequest(current.caller(), header.methodId(), body, replyChannel);
             if (eventLoop.isCurrentThread()) {
                 handler.run();
             } else {

@@ -33,6 +33,6 @@ public interface Network {
      */
     void trustOrganization(String organization, String caCertificatePem);
 
-/** Frees the connection to {@code endpoint}, if there is one and it has no pending call. A later call connects again. */
-default void closeIdleConnection(Endpoint endpoint) {}
+    /** Frees the connection to {@code endpoint}, if there is one and it has no pending call. A later call connects again. */
+    default void closeIdleConnection(Endpoint endpoint) {}
 }

@@ -15,6 +15,6 @@ public interface Responder<R> {
     /** Returns false once the request is completed or its connection is known to be closed. */
     boolean isOpen();
 
-/** Returns the monotonic time at which the request reached this machine, before it waited in any queue. */
-long getArrivalNanos();
+    /** Returns the monotonic time at which the request reached this machine, before it waited in any queue. */
+    long getArrivalNanos();
 }

@@ -1,8 +1,8 @@
 package org.signonce.runtime.transport;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.DecodeException;
@@ -30,7 +30,6 @@ public final class RpcNetwork implements Network {
     private final @Nullable String organization;
     private final Transport transport;
     private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
- 
 
     /** {@code organization} is this process's own, or null if it is anonymous. */
     public RpcNetwork(

@@ -16,8 +16,8 @@ public interface Transport {
 
         boolean isOpen();
 
-/** See {@link org.signonce.runtime.rpc.Responder#getArrivalNanos}. */
-long getArrivalNanos();
+        /** See {@link org.signonce.runtime.rpc.Responder#getArrivalNanos}. */
+        long getArrivalNanos();
     }
 
     /**
@@ -29,6 +29,6 @@ long getArrivalNanos();
     /** See {@link Network#trustOrganization}. */
     void trustOrganization(String organization, String caCertificatePem);
 
-/** See {@link Network#closeIdleConnection}. */
-default void closeIdleConnection(Endpoint endpoint) {}
+    /** See {@link Network#closeIdleConnection}. */
+    default void closeIdleConnection(Endpoint endpoint) {}
 }

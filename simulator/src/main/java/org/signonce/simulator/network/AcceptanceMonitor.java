@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -29,6 +30,8 @@ final class AcceptanceMonitor {
         testbed.simulation
                 .getNetwork()
                 .addObserver(message -> message.findResponse(GatewayMethods.SUBMIT_PAYMENTS)
+                        .or(() -> message.findResponse(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
+                                .map(AdvisedOutcomes::outcomes))
                         .ifPresent(outcomes -> checkOutcomes(message, outcomes)));
         // A conviction would hide a guarantor that votes for settled coins, so its vote alone is a violation.
         votes.addHonestVoteListener(spend -> checkUnsettled(spend, "an honest operator voted for"));
@@ -52,7 +55,10 @@ final class AcceptanceMonitor {
     }
 
     private void checkOutcomes(Message message, List<PaymentOutcome> outcomes) {
-        List<PaymentRequest> requests = message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS);
+        List<PaymentRequest> requests = message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                ? message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS)
+                : message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
+                        .requests();
         for (int index = 0; index < outcomes.size(); index++) {
             if (outcomes.get(index).isAccepted()) {
                 Spend spend = requests.get(index).payment().spend();

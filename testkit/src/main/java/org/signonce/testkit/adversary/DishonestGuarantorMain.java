@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.local.LaunchOptions;
-import org.signonce.cluster.node.NodeRunner;
+import org.signonce.cluster.process.NodeRunner;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.testkit.fault.process.FaultyNodeMain;

@@ -106,6 +106,11 @@ public final class DishonestNetwork implements Network {
         }
 
         @Override
+        public long getArrivalNanos() {
+            return responder.getArrivalNanos();
+        }
+
+        @Override
         public boolean isOpen() {
             return responder.isOpen();
         }

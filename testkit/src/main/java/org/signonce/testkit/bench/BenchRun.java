@@ -34,10 +34,6 @@ import org.signonce.testkit.workload.Workload;
 
 /** Runs one worker's share of a workload: start, fund, warm up, measure, drain, export and check. */
 public final class BenchRun implements AutoCloseable {
-    /** A node allocates and retains heap in proportion to the transfers per second and the wallets. */
-    private static final double RATE_PER_HEAP_MIB = 120;
-
-    private static final int WALLETS_PER_HEAP_MIB = 2_000;
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
     private static final int PROGRESS_INTERVAL_SECONDS = 10;
@@ -99,8 +95,7 @@ public final class BenchRun implements AutoCloseable {
                         : LocalCluster.create(options.getPrivateClusterDirectory(), workload.topology());
                 var context = new RunContext(workload, options, cluster);
                 var run = new BenchRun(context, options, extraScenarios)) {
-            cluster.reserveHeap((long) (workload.traffic().findMaxRatePerSecond() / RATE_PER_HEAP_MIB)
-                    + workload.traffic().wallets().count() / WALLETS_PER_HEAP_MIB);
+
             measurement = run.runPhases();
             counters = context.getCounters().toSortedMap();
         }

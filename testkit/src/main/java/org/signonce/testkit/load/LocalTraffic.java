@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SignatureSupport;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.testkit.ledger.FundedLocks;
 import org.signonce.testkit.report.AttemptStatistics;
@@ -36,6 +37,7 @@ final class LocalTraffic implements TrafficSource {
         // The keys do not depend on the seed, so a repeated run on one cluster never meets its own earlier state.
         var keys = new WalletKeys(networkId, Hash.createRandom(new SecureRandom()), context.getKeyRange(), walletCount);
         this.funding = new WalletFunding(context, keys);
+        SignatureSupport.warmUp();
         FundedLocks locks = funding.fundAllWallets();
         List<int[]> walletGroups = traffic.terminals().areSeparate()
                 ? keys.divideEvenly(layout.threadsPerProcess())
@@ -44,7 +46,9 @@ final class LocalTraffic implements TrafficSource {
             int threadIndex = processIndex * layout.threadsPerProcess() + threads.size();
             LoadThread.Assignment assignment =
                     createAssignment(threadIndex, new WalletPool(networkId, traffic, keys, walletIndexes, locks));
-            ProductionEnvironment environment = context.createEnvironment("thread-" + threadIndex);
+            ProductionEnvironment environment = traffic.terminals().areSeparate()
+                    ? context.createPacedEnvironment("thread-" + threadIndex)
+                    : context.createEnvironment("thread-" + threadIndex);
             threads.add(new RunningThread(
                     environment,
                     environment.callOnLoop(() -> new LoadThread(environment, context, assignment, funding))));

@@ -118,6 +118,13 @@ public final class RunContext implements AutoCloseable {
                 ProductionEnvironment.builder(name, directory).createDataDirectory(resolveScratchDirectory(name)));
     }
 
+    /** Like {@link #createEnvironment(String)}, for a thread that serves many separate terminals. */
+    public ProductionEnvironment createPacedEnvironment(String name) {
+        return createEnvironment(ProductionEnvironment.builder(name, directory)
+                .createDataDirectory(resolveScratchDirectory(name))
+                .paceEventLoop());
+    }
+
     /** Builds an environment that ends with the run, and whose halt fails the run. */
     public ProductionEnvironment createEnvironment(EnvironmentBuilder builder) {
         ProductionEnvironment environment = builder.build();

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
+import org.signonce.client.dispatch.TapThrottle;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
@@ -27,7 +28,8 @@ import org.signonce.runtime.config.Json;
 
 /**
  * A terminal that follows "What a terminal must do" in docs/integration-guide.md. It uses one gateway until that one does
- * not answer. One that ignores advice retries after a fixed short delay, without backoff or {@code Retry-After}.
+ * not answer. One that ignores advice retries after a fixed short delay, without backoff or {@code Retry-After}, and never
+ * refuses a tap.
  */
 final class HttpTerminal implements SeparateTerminal {
     private static final Duration FIXED_RETRY_DELAY = Duration.ofMillis(10);
@@ -45,8 +47,10 @@ final class HttpTerminal implements SeparateTerminal {
     private final SharedLog log;
     private final List<HttpLink> links;
     private final boolean ignoresAdvice;
+    private final boolean followsAdmitPercent;
     private final ArrayDeque<Submission> reversals = new ArrayDeque<>(2);
     private final Backoff reversalBackoff;
+    private final TapThrottle throttle;
     private int preferredLinkIndex;
 
     /** The first of {@code links} is preferred until it fails. */
@@ -62,12 +66,14 @@ final class HttpTerminal implements SeparateTerminal {
         this.log = log;
         this.links = links;
         this.ignoresAdvice = ignoresAdvice;
+        this.followsAdmitPercent = !ignoresAdvice && context.traffic().terminalThrottle();
+        this.throttle = new TapThrottle(environment);
         this.reversalBackoff = createBackoff();
     }
 
     @Override
     public boolean hasCapacity() {
-        return true;
+        return throttle.tryAdmit();
     }
 
     @Override
@@ -110,6 +116,7 @@ final class HttpTerminal implements SeparateTerminal {
         for (int offset = 0; offset < links.size(); offset++) {
             int linkIndex = (preferredLinkIndex + offset) % links.size();
             if (!links.get(linkIndex).isBusy()) {
+                links.get(linkIndex).setFollowedPercent(throttle.getAdmitPercent());
                 links.get(linkIndex).post(path, json, timeout, response -> {
                     if (response.equals(HttpLink.Response.NONE) && linkIndex == preferredLinkIndex) {
                         preferredLinkIndex = (linkIndex + 1) % links.size();
@@ -226,6 +233,12 @@ final class HttpTerminal implements SeparateTerminal {
         }
 
         private void handleResponse(HttpLink.Response response) {
+            if (followsAdmitPercent && response.status() >= 500) {
+                throttle.recordOverload();
+            }
+            if (throttle.needsAdvice() && !response.equals(HttpLink.Response.NONE)) {
+                throttle.recordAdvice(response.admitPercent());
+            }
             if (isDecided || environment.getMonotonicMillis() > deadlineMillis) {
                 return;
             }

@@ -26,6 +26,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.NettyChannels;
@@ -37,6 +38,7 @@ import org.signonce.runtime.tls.Pem;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure closes the channel, which fails its request.
 final class NettyHttpLink implements HttpLink {
     private static final int MAX_RESPONSE_BYTES = 1 << 16;
+    private static final String ADMIT_PERCENT_HEADER = "signonce-admit-percent";
 
     private record PendingRequest(String path, String json, Cancellable timer, Consumer<Response> callback) {}
 
@@ -49,6 +51,7 @@ final class NettyHttpLink implements HttpLink {
     private @Nullable Channel channel;
     private @Nullable PendingRequest request;
     private boolean isConnected;
+    private int followedPercent = AdvisedOutcomes.ADMIT_ALL;
 
     NettyHttpLink(TerminalContext context, SslContext tlsContext, NodeSpec gateway, String apiKey) {
         this.environment = context.environment();
@@ -90,6 +93,11 @@ final class NettyHttpLink implements HttpLink {
         } else {
             writeRequest();
         }
+    }
+
+    @Override
+    public void setFollowedPercent(int percent) {
+        followedPercent = percent;
     }
 
     @Override
@@ -141,6 +149,9 @@ final class NettyHttpLink implements HttpLink {
                 .set(HttpHeaderNames.AUTHORIZATION, authorization)
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/json")
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        if (followedPercent < AdvisedOutcomes.ADMIT_ALL) {
+            message.headers().setInt(ADMIT_PERCENT_HEADER, followedPercent);
+        }
         terminalContext.listener().onRequestsSent(1);
         Objects.requireNonNull(channel).writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
@@ -160,7 +171,8 @@ final class NettyHttpLink implements HttpLink {
             var response = new Response(
                     message.status().code(),
                     message.content().toString(StandardCharsets.UTF_8),
-                    Duration.ofSeconds(message.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0)));
+                    Duration.ofSeconds(message.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0)),
+                    message.headers().getInt(ADMIT_PERCENT_HEADER, AdvisedOutcomes.ADMIT_ALL));
             boolean keepsAlive = HttpUtil.isKeepAlive(message);
             terminalContext.delayReply(gateway, () -> {
                 if (context.channel().equals(channel)) {

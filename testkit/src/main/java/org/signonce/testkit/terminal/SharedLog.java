@@ -13,7 +13,7 @@ import org.signonce.runtime.storage.RecordLog;
  */
 final class SharedLog {
     /** Bounds the generator's fsyncs, which compete with those of the servers on one machine. */
-    private static final long MIN_WRITE_INTERVAL_NANOS = 1_000_000;
+    private static final long MIN_WRITE_INTERVAL_NANOS = 5_000_000;
 
     private final Environment environment;
     private final RecordLog log;

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -80,13 +82,18 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
     @SuppressWarnings("unchecked") // The method's ID determines Q and R.
     public <Q, R> void call(
             Endpoint endpoint, Method<Q, R> method, Q request, Duration timeout, Consumer<CallResult<R>> callback) {
-        int itemCount = isPaymentOrReversal(method) ? ((List<?>) request).size() : 0;
-        if (splitsPaymentBatches && itemCount > 1 && method.id() == GatewayMethods.SUBMIT_PAYMENTS.id()) {
-            submitSeparately(
-                    endpoint,
-                    (List<PaymentRequest>) request,
-                    timeout,
-                    result -> callback.accept((CallResult<R>) result));
+        Object items = request instanceof AdvisedPayments advised ? advised.requests() : request;
+        int itemCount = isPaymentOrReversal(method) ? ((List<?>) items).size() : 0;
+        if (splitsPaymentBatches && itemCount > 1 && isPayment(method)) {
+            List<Q> singleRequests = ((List<PaymentRequest>) items)
+                    .stream()
+                            .map(List::of)
+                            .map(single -> (Q)
+                                    (request instanceof AdvisedPayments advised
+                                            ? new AdvisedPayments(single, advised.followedPercent())
+                                            : single))
+                            .toList();
+            submitSeparately(endpoint, method, singleRequests, timeout, callback);
             return;
         }
         // A request that waits for a connection is known to have been sent only when it is answered.
@@ -120,22 +127,27 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
         throw new UnsupportedOperationException("a terminal cannot serve method " + method.name());
     }
 
-    @Override public void closeIdleConnection(Endpoint endpoint) { connections.getNetwork().closeIdleConnection(endpoint); }
+    @Override
+    public void closeIdleConnection(Endpoint endpoint) {
+        connections.getNetwork().closeIdleConnection(endpoint);
+    }
 
-@Override public void trustOrganization(String organization, String caCertificatePem) {
+    @Override
+    public void trustOrganization(String organization, String caCertificatePem) {
         connections.getNetwork().trustOrganization(organization, caCertificatePem);
     }
 
     /** Answers when every request has its result. The first failure fails them all, as it would in one request. */
-    private void submitSeparately(
+    private <Q, R> void submitSeparately(
             Endpoint gateway,
-            List<PaymentRequest> requests,
+            Method<Q, R> method,
+            List<Q> requests,
             Duration timeout,
-            Consumer<CallResult<List<PaymentOutcome>>> callback) {
-        SortedMap<Integer, CallResult<List<PaymentOutcome>>> results = new TreeMap<>();
+            Consumer<CallResult<R>> callback) {
+        SortedMap<Integer, CallResult<R>> results = new TreeMap<>();
         for (int index = 0; index < requests.size(); index++) {
             int requestIndex = index;
-            call(gateway, GatewayMethods.SUBMIT_PAYMENTS, List.of(requests.get(index)), timeout, result -> {
+            call(gateway, method, requests.get(index), timeout, result -> {
                 results.put(requestIndex, result);
                 if (results.size() == requests.size()) {
                     callback.accept(joinResults(results.values()));
@@ -144,20 +156,31 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
         }
     }
 
-    private static CallResult<List<PaymentOutcome>> joinResults(Collection<CallResult<List<PaymentOutcome>>> results) {
+    @SuppressWarnings("unchecked") // R is AdvisedOutcomes or a list of outcomes.
+    private static <R> CallResult<R> joinResults(Collection<CallResult<R>> results) {
         List<PaymentOutcome> outcomes = new ArrayList<>();
-        for (CallResult<List<PaymentOutcome>> result : results) {
+        Object joined = outcomes;
+        for (CallResult<R> result : results) {
             if (result instanceof CallResult.Failure) {
                 return result;
             }
-            outcomes.addAll(result.getOrThrow());
+            if (result.getOrThrow() instanceof AdvisedOutcomes advised) {
+                outcomes.addAll(advised.outcomes());
+                joined = new AdvisedOutcomes(outcomes, advised.admitPercent());
+            } else {
+                outcomes.addAll((List<PaymentOutcome>) result.getOrThrow());
+            }
         }
-        return new CallResult.Success<>(outcomes);
+        return new CallResult.Success<>((R) joined);
+    }
+
+    private static boolean isPayment(Method<?, ?> method) {
+        return method.id() == GatewayMethods.SUBMIT_PAYMENTS.id()
+                || method.id() == GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE.id();
     }
 
     private static boolean isPaymentOrReversal(Method<?, ?> method) {
-        return method.id() == GatewayMethods.SUBMIT_PAYMENTS.id()
-                || method.id() == GatewayMethods.REVERSE_PAYMENTS.id();
+        return isPayment(method) || method.id() == GatewayMethods.REVERSE_PAYMENTS.id();
     }
 
     private void runUnlessStopped(Runnable task) {

@@ -139,6 +139,10 @@ final class TerminalFixture implements TerminalListener, AutoCloseable {
 
     private void registerMethods() {
         gateway.getNetwork().register(GatewayMethods.SUBMIT_PAYMENTS, (caller, requests, responder) -> {
+            if (requests.isEmpty()) {
+                responder.respond(List.of());
+                return;
+            }
             connectionIds.add(caller.connectionId());
             if (answersPayments) {
                 responder.respond(Collections.nCopies(requests.size(), PaymentOutcome.ACCEPTED));
@@ -150,6 +154,5 @@ final class TerminalFixture implements TerminalListener, AutoCloseable {
                         GatewayMethods.REVERSE_PAYMENTS,
                         (_, requests, responder) -> responder.respond(Collections.nCopies(
                                 requests.size(), SettlementOutcome.ofState(SettlementOutcome.State.VOIDED))));
-        gateway.getNetwork().register(GatewayMethods.GET_TIME_BOUND, (_, _, responder) -> responder.respond(1L));
     }
 }

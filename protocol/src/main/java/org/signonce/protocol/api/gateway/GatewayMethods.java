@@ -17,6 +17,10 @@ public final class GatewayMethods {
     private static final Codec<List<SettlementOutcome>> SETTLEMENT_OUTCOMES =
             createBatchCodec(SettlementOutcome::readFrom);
 
+    /**
+     * An empty list is a probe. It fails with {@code UNAVAILABLE} while the gateway takes no payments, and with {@code
+     * OVERLOADED} while it takes them but is still warming up.
+     */
     public static final Method<List<PaymentRequest>, List<PaymentOutcome>> SUBMIT_PAYMENTS = new Method<>(
             400,
             "gateway.submit_payments",
@@ -65,6 +69,14 @@ public final class GatewayMethods {
             Access.PUBLIC,
             createBatchCodec(CompletionRequest::readFrom),
             SETTLEMENT_OUTCOMES);
+
+    /** Like {@link #SUBMIT_PAYMENTS}, for a terminal that has just met an overload. */
+    public static final Method<AdvisedPayments, AdvisedOutcomes> SUBMIT_PAYMENTS_WITH_ADVICE = new Method<>(
+            430,
+            "gateway.submit_payments_with_advice",
+            Access.PUBLIC,
+            Codec.of(AdvisedPayments::readFrom),
+            Codec.of(AdvisedOutcomes::readFrom));
 
     private GatewayMethods() {}
 

@@ -65,6 +65,14 @@ public record PaymentOutcome(
         return status == Status.ACCEPTED;
     }
 
+    /** Returns whether the payment failed for lack of time, capacity or operators, so that the next one may fail too. */
+    public boolean indicatesOverload() {
+        return status == Status.TIMED_OUT
+                || status == Status.PENDING
+                || refusal == RefusalCode.OVERLOADED
+                || refusal == RefusalCode.QUORUM_UNAVAILABLE;
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         OrdinalCodec.write(writer, status);

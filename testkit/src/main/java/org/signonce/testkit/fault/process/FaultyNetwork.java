@@ -156,9 +156,13 @@ final class FaultyNetwork implements Network {
             completeOnce(() -> responder.fail(code, message));
         }
 
-        @Override public long getArrivalNanos() { return responder.getArrivalNanos(); }
+        @Override
+        public long getArrivalNanos() {
+            return responder.getArrivalNanos();
+        }
 
-@Override public boolean isOpen() {
+        @Override
+        public boolean isOpen() {
             return !isCompleted && responder.isOpen();
         }
 

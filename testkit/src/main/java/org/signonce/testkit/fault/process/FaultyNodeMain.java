@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.local.LaunchOptions;
-import org.signonce.cluster.node.NodeRunner;
+import org.signonce.cluster.process.NodeRunner;
 import org.signonce.runtime.Environment;
 import org.signonce.testkit.workload.SiteSpec;
 import org.signonce.testkit.workload.Workload;

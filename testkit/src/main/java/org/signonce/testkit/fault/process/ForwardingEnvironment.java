@@ -68,4 +68,9 @@ public class ForwardingEnvironment implements Environment {
     public void halt(String reason, @Nullable Throwable cause) {
         delegate.halt(reason, cause);
     }
+
+    @Override
+    public boolean isWarm() {
+        return delegate.isWarm();
+    }
 }

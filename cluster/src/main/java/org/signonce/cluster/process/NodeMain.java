@@ -1,6 +1,7 @@
-package org.signonce.cluster.node;
+package org.signonce.cluster.process;
 
 import java.nio.file.Path;
+import org.signonce.cluster.node.NodeContext;
 
 /** The main class of a node in a local cluster. It starts faster than the command line parser. */
 public final class NodeMain {

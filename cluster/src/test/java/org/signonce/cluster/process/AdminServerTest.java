@@ -1,4 +1,4 @@
-package org.signonce.cluster.node;
+package org.signonce.cluster.process;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.signonce.cluster.NodeConfig;
 import org.signonce.cluster.local.PortReservation;
+import org.signonce.cluster.node.NodeContext;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.config.Json;

@@ -1,18 +1,19 @@
-package org.signonce.cluster.node;
+package org.signonce.cluster.process;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import org.signonce.cluster.NodeConfig;
+import org.signonce.cluster.node.LogConfigurator;
+import org.signonce.cluster.node.NodeContext;
+import org.signonce.cluster.node.NodeInitializer;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.production.ProductionEnvironment;
-import org.signonce.runtime.rpc.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,9 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeRunner {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
-
-    /** Terminals' connections take about half of a gateway's CPU time. More than eight threads outrun the event loop. */
-    private static final int GATEWAY_IO_THREADS = Integer.getInteger("io", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8));
 
     private NodeRunner() {}
 
@@ -34,20 +32,18 @@ public final class NodeRunner {
     public static void run(NodeContext context, BiFunction<NodeContext, ProductionEnvironment, Node> factory) {
         NodeConfig config = context.config();
         NodeInitializer.requireInitialized(context);
-        try (ProductionEnvironment environment = ProductionEnvironment.builder(config.name(), context.directory())
-                        .setIdentity(context.identity())
-                        .openDataDirectory(context.getDataDirectory())
-                        .setIoThreadCount(config.role() == Role.GATEWAY ? GATEWAY_IO_THREADS : 0).exitOnHalt()
+        try (ProductionEnvironment environment = context.createEnvironmentBuilder(config.name())
+                        .exitOnHalt()
                         .build();
                 AdminServer adminServer = new AdminServer(context, environment)) {
             LogConfigurator.switchToJson(config.name());
-            Node node = environment.callOnLoop(() -> factory.apply(context, environment));
-            environment.runOnLoop(node::start);
-            Endpoint endpoint = context.getEndpoint();
-            environment.listen(Objects.requireNonNullElse(config.listenHost(), endpoint.host()), endpoint.port());
+            environment.setWarm(WarmUp.TIMEOUT.isZero());
+            Node node = context.startNode(environment, factory);
             adminServer.setNode(node);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(environment, adminServer, node), "stop"));
-            LOG.info("Started {} on {}", config.role(), endpoint);
+            LOG.info("Started {} on {}", config.role(), context.getEndpoint());
+            WarmUp.runWarmUp(context);
+            environment.setWarm(true);
             environment.getTermination().join();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

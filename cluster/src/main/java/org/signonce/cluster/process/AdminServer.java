@@ -1,4 +1,4 @@
-package org.signonce.cluster.node;
+package org.signonce.cluster.process;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -19,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.ReleaseVersion;
+import org.signonce.cluster.node.NodeContext;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
@@ -96,8 +97,7 @@ final class AdminServer implements AutoCloseable {
         return switch (path) {
             case "/livez" -> node == null ? Page.OK : createPageOnLoop(_ -> Page.OK);
             case "/readyz" ->
-                createPageOnLoop(
-                        _ -> isReady() ? Page.OK : Page.createUnavailable(stopping ? "stopping" : "catching up"));
+                createPageOnLoop(_ -> isReady() ? Page.OK : Page.createUnavailable(describeUnreadyState()));
             case "/status" -> createPageOnLoop(AdminServer::createStatusPage);
             case "/metrics" ->
                 createPageOnLoop(_ -> new Page(
@@ -129,9 +129,16 @@ final class AdminServer implements AutoCloseable {
         }
     }
 
+    private String describeUnreadyState() {
+        if (stopping) {
+            return "stopping";
+        }
+        return environment.isWarm() ? "catching up" : "warming up";
+    }
+
     private boolean isReady() {
         Node started = node;
-        return started != null && !stopping && started.isReady();
+        return started != null && !stopping && environment.isWarm() && started.isReady();
     }
 
     private void registerProcessMetrics(File dataDirectory) {

@@ -1,0 +1,124 @@
+package org.signonce.client.dispatch;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Backoff;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/** What a client knows about one gateway: whether it takes payments, and how far away it is. */
+final class GatewayLink {
+    /** Gateways whose round trips differ by less are equally near. */
+    static final long ROUND_TRIP_TOLERANCE_MILLIS = 5;
+
+    /** The first sample includes the handshake, and any may include a queue. */
+    private static final int ROUND_TRIP_SAMPLES = 5;
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration FIRST_PROBE_DELAY = Duration.ofMillis(250);
+
+    /** Terminals return to a restarted gateway spread over this time. */
+    private static final Duration MAX_PROBE_DELAY = Duration.ofSeconds(4);
+
+    private static final Duration MAX_URGENT_PROBE_DELAY = Duration.ofSeconds(1);
+
+    /** From best to worst. */
+    enum State {
+        READY,
+        /** It answers, but is warming up or has just refused a payment as unavailable. */
+        DEGRADED,
+        /** It is silent, unreachable or takes no payments. */
+        DOWN
+    }
+
+    final Endpoint endpoint;
+    final int groupIndex;
+    private final Environment environment;
+    private final GatewayRouter router;
+    private final Backoff backoff;
+    private State state = State.READY;
+    private long roundTripMillis = Long.MAX_VALUE;
+    private long lastAnswerMillis = Long.MIN_VALUE;
+    private int sampleCount;
+    private boolean isRecovering;
+
+    GatewayLink(Environment environment, GatewayRouter router, Endpoint endpoint, int groupIndex) {
+        this.environment = environment;
+        this.router = router;
+        this.endpoint = endpoint;
+        this.groupIndex = groupIndex;
+        this.backoff = new Backoff(FIRST_PROBE_DELAY, MAX_PROBE_DELAY, environment.getRandom());
+    }
+
+    State getState() {
+        return state;
+    }
+
+    /** Returns the shortest round trip so far, or {@link Long#MAX_VALUE} before the first. */
+    long getRoundTripMillis() {
+        return roundTripMillis;
+    }
+
+    void recordAnswer() {
+        lastAnswerMillis = environment.getMonotonicMillis();
+    }
+
+    void recordUnavailable() {
+        if (state == State.READY) {
+            state = State.DEGRADED;
+        }
+        scheduleRecovery(backoff.nextDelay());
+    }
+
+    /** One late payment must not move all traffic away from a gateway that has answered others since {@code sinceMillis}. */
+    void recordSilence(long sinceMillis) {
+        if (lastAnswerMillis < sinceMillis) {
+            state = State.DOWN;
+            // The probe waits in the socket, so a paused gateway answers it as soon as it resumes.
+            scheduleRecovery(Duration.ZERO);
+        }
+    }
+
+    /** Updates the state and the round trip. A gateway that is not ready is probed again until it is. */
+    void probeGateway(Runnable onFinished) {
+        long startMillis = environment.getMonotonicMillis();
+        new GatewayClient(environment).probeGateway(endpoint, PROBE_TIMEOUT, result -> {
+            if (result instanceof CallResult.Failure<?> failure) {
+                state = failure.code() == ErrorCode.OVERLOADED ? State.DEGRADED : State.DOWN;
+                onFinished.run();
+                Duration delay = backoff.nextDelay();
+                scheduleRecovery(router.areAllDown() ? Collections.min(List.of(delay, MAX_URGENT_PROBE_DELAY)) : delay);
+                return;
+            }
+            state = State.READY;
+            backoff.reset();
+            recordAnswer();
+            roundTripMillis = Math.min(roundTripMillis, lastAnswerMillis - startMillis);
+            if (++sampleCount < ROUND_TRIP_SAMPLES && roundTripMillis > ROUND_TRIP_TOLERANCE_MILLIS) {
+                probeGateway(onFinished);
+            } else {
+                router.selectNearest();
+                onFinished.run();
+            }
+        });
+    }
+
+    private void scheduleRecovery(Duration delay) {
+        if (isRecovering) {
+            return;
+        }
+        isRecovering = true;
+        environment.schedule(delay, () -> {
+            if (router.isIdle()) {
+                isRecovering = false;
+                state = State.READY;
+            } else {
+                probeGateway(() -> isRecovering = false);
+            }
+        });
+    }
+}

@@ -1,0 +1,116 @@
+package org.signonce.cluster.process;
+
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.signonce.cluster.Directories;
+import org.signonce.cluster.NodeLayout;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.cluster.Topology;
+import org.signonce.cluster.local.PortReservation;
+import org.signonce.cluster.node.NodeContext;
+import org.signonce.protocol.crypto.SignatureSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the JVM compile a node's payment path before the node reports ready. Interpreted, that code carries a few percent of
+ * its usual load. A guarantor or gateway therefore runs payments through a {@link WarmUpNetwork} first. The node itself
+ * serves meanwhile, so a warm-up never prolongs an outage. See journal/warm-up.md.
+ */
+public final class WarmUp {
+    /** The system property that limits the warm-up, in seconds; 0 skips it. */
+    public static final String TIMEOUT_PROPERTY = "signonce.warmUpSeconds";
+
+    static final Duration TIMEOUT = Duration.ofSeconds(Math.max(0, Integer.getInteger(TIMEOUT_PROPERTY, 45)));
+
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final String DIRECTORY_NAME = "warm-up";
+
+    /** Enough for the code of a payment, and most of that of a batch, to reach the optimizing compiler. */
+    private static final int PAYMENT_COUNT = Integer.getInteger("wp", 32_000);
+
+    private static final long READY_POLL_INTERVAL_MILLIS = 50;
+
+    private WarmUp() {}
+
+    /** Blocks for about {@link #TIMEOUT} at most. A failure only leaves the node slower at first, so it is logged. */
+    static void runWarmUp(NodeContext context) {
+        Role role = context.config().role();
+        if (TIMEOUT.isZero() || role == Role.WATCHTOWER) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        SignatureSupport.warmUp();
+        SignatureSupport.describeSlowPaths().forEach(LOG::warn);
+        if (role == Role.LEDGER) {
+            return;
+        }
+        try {
+            int paymentCount = runPayments(
+                    role,
+                    context.getDataDirectory().resolve(DIRECTORY_NAME),
+                    PAYMENT_COUNT,
+                    startNanos + TIMEOUT.toNanos());
+            LOG.info("Warmed up with {} payments in {} ms", paymentCount, (System.nanoTime() - startNanos) / 1_000_000);
+        } catch (IOException | RuntimeException exception) {
+            LOG.warn("The warm-up failed, so the node is slow until real payments have warmed it up", exception);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns how many payments succeeded. It uses {@code directory} for the network's files, and deletes it. */
+    public static int runPayments(Role role, Path directory, int minPaymentCount, long deadlineNanos)
+            throws IOException, InterruptedException {
+        Topology topology = WarmUpNetwork.createTopology(role);
+        Directories.deleteRecursively(directory);
+        try (PortReservation ports = PortReservation.reserve(NodeLayout.countNodes(topology), NodeSpec.PORT_COUNT);
+                var network = new WarmUpNetwork(directory, topology, ports)) {
+            boolean isGateway = role == Role.GATEWAY;
+            network.startNodes(
+                    isGateway
+                            ? network.getDeployment().nodes()
+                            : network.getDeployment().listNodes(Role.GUARANTOR, 0));
+            var traffic = new WarmUpTraffic(network);
+            if (isGateway) {
+                traffic.registerParties();
+            }
+            while (!network.isReady() && System.nanoTime() - deadlineNanos < 0) {
+                Thread.sleep(READY_POLL_INTERVAL_MILLIS);
+            }
+            int paymentCount = 0;
+            var compiler = new CompilerActivity();
+            while ((compiler.isBusy() || paymentCount < minPaymentCount) && System.nanoTime() - deadlineNanos < 0) {
+                paymentCount += isGateway ? traffic.submitTaps() : traffic.requestVotes();
+            }
+            return paymentCount;
+        } finally {
+            Directories.deleteRecursively(directory);
+        }
+    }
+
+    /** The JVM drops a queued compilation once its method is no longer called, so the traffic must outlast the queue. */
+    private static final class CompilerActivity {
+        private static final long SAMPLE_MILLIS = 1_500;
+        private static final double IDLE_SHARE = 0.25;
+
+        private final CompilationMXBean compilation = ManagementFactory.getCompilationMXBean();
+        private long sampleStartNanos = System.nanoTime();
+        private long compilationMillis = compilation.getTotalCompilationTime();
+        private boolean isBusy = true;
+
+        boolean isBusy() {
+            long elapsedMillis = (System.nanoTime() - sampleStartNanos) / 1_000_000;
+            if (elapsedMillis >= SAMPLE_MILLIS) {
+                isBusy = compilation.getTotalCompilationTime() - compilationMillis > IDLE_SHARE * elapsedMillis;
+                sampleStartNanos = System.nanoTime();
+                compilationMillis = compilation.getTotalCompilationTime();
+            }
+            return isBusy;
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package org.signonce.cluster.process;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.NamedReversal;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.production.NettyChannels;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.tls.Pem;
+
+/** Sends payments through a {@link WarmUpNetwork}, one round at a time. Not for the event loop. */
+final class WarmUpTraffic {
+    private static final int TIMEOUT_MILLIS = 2_000;
+    private static final Duration TIMEOUT = Duration.ofMillis(TIMEOUT_MILLIS);
+    private static final int PAYMENTS_PER_ROUND = 16;
+
+    /** Each round has one tap over HTTP. Every so many rounds, a tap fails and is reversed, and a terminal reconnects. */
+    private static final int ROUNDS_PER_FAILURE = 4;
+
+    private final WarmUpNetwork network;
+    private final ProductionEnvironment environment;
+    private final LedgerClient ledger;
+    private final GuarantorClient guarantors;
+    private final GatewayClient gateways;
+    private final WarmUpWallets wallets;
+    private final SigningKey merchantKey;
+    private final GatewayCredential terminal;
+    private final Map<NodeSpec, Channel> httpChannels = new HashMap<>();
+    private int roundCount;
+
+    WarmUpTraffic(WarmUpNetwork network) {
+        this.network = network;
+        this.environment = network.createClientEnvironment();
+        this.ledger = new LedgerClient(environment, network.getDirectory());
+        this.guarantors = new GuarantorClient(environment, network.getDirectory());
+        this.gateways = new GatewayClient(environment, TIMEOUT_MILLIS);
+        this.wallets = new WarmUpWallets(network, ledger);
+        this.merchantKey = SigningKey.generate(environment.getRandom());
+        this.terminal = new TokenAuthority(network.getDeployment().readTokenSecret())
+                .issueTerminalCredential(merchantKey.getPublicKey(), 1);
+    }
+
+    /** Creates the locks and the merchant on the ledger, which must be running. */
+    void registerParties() {
+        List<SignedOperation> operations = new ArrayList<>(wallets.getFunding());
+        operations.add(ledger.signOperation(
+                new Operation.RegisterReversalKey(
+                        network.getDeployment().readReversalKey().getPublicKey()),
+                merchantKey));
+        for (SignedOperation operation : operations) {
+            Decision decision = environment
+                    .<CallResult<Decision>>await(callback -> ledger.submitOperation(operation, callback))
+                    .getOrThrow();
+            if (decision.outcome().isRefusal()) {
+                throw new IllegalStateException("the warm-up ledger refused an operation: " + decision.outcome());
+            }
+        }
+    }
+
+    /** Asks the first operator for one batch of votes, and returns how many it gave. */
+    int requestVotes() {
+        return environment.<Integer>await(callback -> {
+            var round = new Round(PAYMENTS_PER_ROUND, callback);
+            guarantors.requestVotes(
+                    network.getDirectory().operators().getFirst().key(),
+                    Stream.generate(() -> wallets.signPayment(terminal))
+                            .limit(PAYMENTS_PER_ROUND)
+                            .toList(),
+                    TIMEOUT,
+                    outcomes -> outcomes.forEach(outcome -> round.countAnswer(outcome instanceof VoteOutcome.Voted)));
+        });
+    }
+
+    /** Sends taps to every gateway, one per request, and returns how many were accepted. */
+    int submitTaps() {
+        List<NodeSpec> nodes = network.getDeployment().listNodes(Role.GATEWAY);
+        nodes.forEach(node -> httpChannels.computeIfAbsent(node, this::connectHttp));
+        boolean hasFailure = ++roundCount % ROUNDS_PER_FAILURE == 0;
+        return environment.<Integer>await(callback -> {
+            var round = new Round(nodes.size() * PAYMENTS_PER_ROUND, callback);
+            for (NodeSpec node : nodes) {
+                if (hasFailure) {
+                    environment.getNetwork().closeIdleConnection(node.toEndpoint());
+                }
+                postTap(Objects.requireNonNull(httpChannels.get(node)));
+                for (int index = 0; index < PAYMENTS_PER_ROUND; index++) {
+                    submitTap(node.toEndpoint(), hasFailure && index == 0 ? 1 : TIMEOUT_MILLIS, round);
+                }
+            }
+        });
+    }
+
+    private void submitTap(Endpoint gateway, int timeoutMillis, Round round) {
+        Payment payment = wallets.signPayment(terminal);
+        var request =
+                PaymentRequest.ofTerminal(terminal, payment, payment.spend().amount(), timeoutMillis);
+        gateways.submitPayments(gateway, List.of(request), (_, outcome) -> {
+            if (!outcome.isAccepted()) {
+                var reversal = NamedReversal.ofCheckedSpend(
+                        new ReversalRequest(terminal, payment), /* awaitsFinality= */ false);
+                gateways.reverseTaps(gateway, List.of(reversal), TIMEOUT, (_, _) -> {});
+            }
+            round.countAnswer(outcome.isAccepted());
+        });
+    }
+
+    /** The end of the pipeline discards the responses. */
+    private Channel connectHttp(NodeSpec gateway) {
+        try {
+            SslContext tlsContext = SslContextBuilder.forClient()
+                    .trustManager(Pem.parseCertificate(Objects.requireNonNull(
+                            network.getDirectory().getCaCertificates().get(gateway.organization()))))
+                    .endpointIdentificationAlgorithm(null)
+                    .build();
+            Channel channel = NettyChannels.createClientChannel();
+            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+            environment.getEventLoopGroup().register(channel).syncUninterruptibly();
+            return channel.connect(new InetSocketAddress(gateway.host(), gateway.servicePort()))
+                    .syncUninterruptibly()
+                    .channel();
+        } catch (SSLException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void postTap(Channel channel) {
+        Payment payment = wallets.signPayment(terminal);
+        String body = "{\"payment\":\"" + HexFormat.of().formatHex(payment.encode()) + "\",\"payment_id\":\""
+                + payment.spend().paymentId() + "\",\"amount\":"
+                + payment.spend().amount() + ",\"timeout_millis\":" + TIMEOUT_MILLIS + "}";
+        String request = "POST /v1/payments HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + terminal.toApiKey()
+                + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+        if (channel.isWritable()) {
+            var _ = channel.writeAndFlush(Unpooled.copiedBuffer(request, StandardCharsets.US_ASCII));
+        }
+    }
+
+    /** Counts the answers of one round, and reports the successes after the last. */
+    private static final class Round {
+        private final Consumer<Integer> callback;
+        private int unansweredCount;
+        private int successCount;
+
+        Round(int requestCount, Consumer<Integer> callback) {
+            this.unansweredCount = requestCount;
+            this.callback = callback;
+        }
+
+        void countAnswer(boolean isSuccess) {
+            successCount += isSuccess ? 1 : 0;
+            if (--unansweredCount == 0) {
+                callback.accept(successCount);
+            }
+        }
+    }
+}

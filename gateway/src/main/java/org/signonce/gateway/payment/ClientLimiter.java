@@ -1,0 +1,41 @@
+package org.signonce.gateway.payment;
+
+import org.signonce.protocol.api.gateway.GatewayCredential;
+
+/**
+ * Divides a limit on payments between clients. A merchant is one client. Callers without a credential are together one
+ * client, within which each connection gets a fair share, because such a caller can open any number of connections.
+ */
+final class ClientLimiter {
+    private static final String ANONYMOUS_CLIENT = "anonymous";
+
+    private final FairShareLimiter<Object> clients = new FairShareLimiter<>();
+    private final FairShareLimiter<Long> anonymousConnections = new FairShareLimiter<>();
+
+    boolean tryAcquire(AdmissionControl.Permit permit, int limit) {
+        GatewayCredential credential = permit.request().credential();
+        if (credential != null) {
+            return clients.tryAcquire(credential.merchant(), limit);
+        }
+        if (!anonymousConnections.tryAcquire(permit.origin().connectionId(), Math.ceilDiv(limit, 2))) {
+            return false;
+        }
+        boolean isAcquired = clients.tryAcquire(ANONYMOUS_CLIENT, limit);
+        if (!isAcquired) {
+            anonymousConnections.release(permit.origin().connectionId());
+        }
+        return isAcquired;
+    }
+
+    void release(AdmissionControl.Permit permit) {
+        GatewayCredential credential = permit.request().credential();
+        if (credential == null) {
+            anonymousConnections.release(permit.origin().connectionId());
+        }
+        clients.release(credential == null ? ANONYMOUS_CLIENT : credential.merchant());
+    }
+
+    int getTotalCount() {
+        return clients.getTotalCount();
+    }
+}
