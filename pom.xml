@@ -160,7 +160,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <!-- No test asserts a speed, and a warm-up would take most of each cluster's start. -->
-            <SIGNONCE_NODE_JAVA_OPTS>-Dsignonce.warmUpSeconds=0</SIGNONCE_NODE_JAVA_OPTS>
+            <SIGNONCE_NODE_JAVA_OPTS>-Dsignonce.warmUpSeconds=0 -XX:-AlwaysPreTouch -XX:-UseTransparentHugePages</SIGNONCE_NODE_JAVA_OPTS>
           </environmentVariables>
           <properties>
             <!-- Every test and life cycle method has this timeout. A separate thread also ends a busy loop. -->
