@@ -93,8 +93,9 @@ class BenchCommandTest {
                     "load_processes": 2,
                     "inputs_per_spend": {"min": 1, "max": 2}, "input_count_weights": [3, 1],
                     "tap_timeout_millis": 30000, "abort_ratio": 0.15, "retries": {"ratio": 0.5},
-                    "refunds": {"ratio": 0.1}
-                  }
+                    "refunds": {"ratio": 0.1}, "forgeries": {"terminal_ratio": 0.05, "guarantor_ratio": 0.05}
+                  },
+                  "faults": {"timed": [{"at_seconds": 1, "fault": {"type": "rolling_restart", "role": "guarantor"}}]}
                 }""");
 
         JsonNode report = runCommand(
@@ -122,6 +123,11 @@ class BenchCommandTest {
         assertThat(report.get("reversals").asLong()).isPositive();
         assertThat(report.at("/counters/refused_reversals").asLong()).isZero();
         assertThat(report.at("/counters/accepted_over_http").asLong()).isPositive();
+        assertThat(report.at("/counters/forgeries_at_terminals").asLong()).isPositive();
+        assertThat(report.at("/counters/forgeries_at_guarantors").asLong()).isPositive();
+        assertThat(report.at("/counters/fault.rolling_restart").asLong())
+                .isPositive()
+                .isEqualTo(3 - report.at("/counters/nodes_not_restarted").asLong());
         assertThat(report.at("/counters/terminal_crashes").asLong()).isPositive();
         assertThat(report.at("/counters/history.merchant_refunds").asLong()).isPositive();
         assertThat(report.at("/counters/history.terminal_refusals").asLong())

@@ -2,6 +2,7 @@ package org.signonce.testkit.fault;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,10 +24,12 @@ import org.signonce.testkit.report.FaultEvent;
 import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.FaultSpec;
 import org.signonce.testkit.workload.FaultSpec.Action;
+import org.signonce.testkit.workload.FaultType;
 
 /** Runs a workload's timed and random faults during the measured interval. */
 public final class FaultSchedule implements AutoCloseable {
     private static final long TARGET_POLL_INTERVAL_MILLIS = 100;
+    private static final List<Role> RESTART_ORDER = List.of(Role.GATEWAY, Role.LEDGER, Role.WATCHTOWER, Role.GUARANTOR);
 
     private final RunContext context;
     private final FaultSpec faults;
@@ -119,6 +122,10 @@ public final class FaultSchedule implements AutoCloseable {
             return;
         }
         Thread.sleep(Math.max(0, (long) ((atSeconds - getElapsedSeconds()) * 1_000)));
+        if (action.type() == FaultType.ROLLING_RESTART) {
+            runRollingRestart(action);
+            return;
+        }
         while (getElapsedSeconds() < durationSeconds) {
             Optional<RunContext.Task> fault = action.type().isReconfiguration()
                     ? acquireOperator(action, random)
@@ -129,6 +136,23 @@ public final class FaultSchedule implements AutoCloseable {
             }
             Thread.sleep(TARGET_POLL_INTERVAL_MILLIS);
         }
+    }
+
+    /** Restarts one node at a time, and counts the nodes that remain when the measured interval ends. */
+    private void runRollingRestart(Action action) throws InterruptedException {
+        Queue<NodeSpec> remaining = new ArrayDeque<>();
+        for (Role role : action.role() == null ? RESTART_ORDER : List.of(action.role())) {
+            remaining.addAll(context.getCluster().getDeployment().listNodes(role));
+        }
+        while (!remaining.isEmpty() && getElapsedSeconds() < durationSeconds) {
+            if (targets.tryAcquireNode(remaining.element())) {
+                List<NodeSpec> nodes = List.of(remaining.remove());
+                context.startTask(() -> runNodeFault(action, nodes)).await();
+            } else {
+                Thread.sleep(TARGET_POLL_INTERVAL_MILLIS);
+            }
+        }
+        context.getCounters().add("nodes_not_restarted", remaining.size());
     }
 
     private Optional<RunContext.Task> acquireOperator(Action action, SplittableRandom random) {

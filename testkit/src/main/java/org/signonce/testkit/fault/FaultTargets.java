@@ -49,6 +49,12 @@ final class FaultTargets {
         return Optional.of(nodes);
     }
 
+    /** Marks {@code node} as faulty, unless that would leave the fault model. */
+    synchronized boolean tryAcquireNode(NodeSpec node) {
+        boolean isUnreliable = node.role() == Role.GUARANTOR && unreliableOperators.contains(node.group());
+        return (isUnreliable || canFail(node)) && faultyNodes.add(node);
+    }
+
     synchronized void releaseNodes(List<NodeSpec> nodes) {
         nodes.forEach(faultyNodes::remove);
     }

@@ -52,6 +52,7 @@ final class NodeFaults {
     private void applyFault(Action action, NodeSpec node) throws IOException, InterruptedException {
         switch (action.type()) {
             case KILL -> cluster.killNode(node);
+            case RESTART, ROLLING_RESTART -> cluster.stopNodes(List.of(node));
             case PAUSE, LEDGER_STALL -> cluster.pauseNode(node);
             case POWER_LOSS -> controller.losePower(node);
             case PARTITION -> controller.setIsolated(node, true);
@@ -68,7 +69,7 @@ final class NodeFaults {
 
     private void undoFault(Action action, NodeSpec node) throws IOException, InterruptedException {
         switch (action.type()) {
-            case KILL, POWER_LOSS, FULL_DISK, EMPTY_DISK -> cluster.restartNode(node);
+            case KILL, RESTART, ROLLING_RESTART, POWER_LOSS, FULL_DISK, EMPTY_DISK -> cluster.restartNode(node);
             case PAUSE, LEDGER_STALL -> cluster.resumeNode(node);
             case PARTITION -> controller.setIsolated(node, false);
             case SLOW_DISK -> controller.setSyncDelay(node, Duration.ZERO);

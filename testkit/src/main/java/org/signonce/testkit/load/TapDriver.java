@@ -53,6 +53,7 @@ final class TapDriver implements TerminalListener {
     private final TerminalPool terminals;
     private final TerminalHost transferHost;
     private final RefundDriver refunds;
+    private final ForgeryDriver forgeries;
     private final Map<String, Long> paymentSizeCounts = new HashMap<>();
     private int openAttemptCount;
     private long measuredTapCount;
@@ -71,6 +72,7 @@ final class TapDriver implements TerminalListener {
         this.terminals = poolFactory.apply(this);
         this.transferHost = terminals.getSharedHost().getHost();
         this.refunds = new RefundDriver(environment, context, transferHost, state.history());
+        this.forgeries = new ForgeryDriver(environment, context, state);
     }
 
     TerminalPool getTerminals() {
@@ -100,6 +102,7 @@ final class TapDriver implements TerminalListener {
             return;
         }
         LoadTerminal terminal = terminals.getTerminal(purchase.terminalIndex());
+        forgeries.sendForgeries(purchase, terminal);
         if (!terminal.hasCapacity()) {
             refuseBeforeInvoice(purchase, scheduledNanos);
             return;
@@ -161,8 +164,10 @@ final class TapDriver implements TerminalListener {
     public void onReversalFinished(SignedSpend signedSpend, boolean isReversed) {
         if (isReversed) {
             state.history().recordReversalReceipt(signedSpend.spend().encode(), environment.getWallMillis());
-        } else {
+        } else if (signedSpend.spend().owner().verify(signedSpend.id(), signedSpend.signature())) {
             counters.increment("refused_reversals");
+        } else {
+            counters.increment("refused_reversals_of_forgeries");
         }
     }
 

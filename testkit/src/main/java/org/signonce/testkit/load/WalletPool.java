@@ -13,6 +13,7 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.testkit.ledger.FundedLocks;
 import org.signonce.testkit.workload.TrafficSpec;
@@ -93,6 +94,17 @@ final class WalletPool {
         LockTerms terms = locks[0].lock().terms();
         var spend = new Spend(networkId, terms.owner(), terms.committeeId(), List.of(inputs), payee, paymentId);
         return new Payment(new SignedSpend(spend, keys.signDigest(walletIndexes[rank], spend.id())), List.of(locks));
+    }
+
+    /** Returns a payment from the wallet's next coins whose signature is the owner's, but of another message. */
+    Payment forgePayment(int rank, long amount, Payee payee, PaymentId paymentId) {
+        LockSet lockSet = getLockSet(rank);
+        ProvenLock lock = lockSet.locks().createProvenLock(lockSet.firstIndex());
+        var input =
+                new Input(lockSet.locks().getLockId(lockSet.firstIndex()), nextOffsets[rank * locksPerWallet], amount);
+        var spend =
+                new Spend(networkId, lock.lock().owner(), lock.lock().committeeId(), List.of(input), payee, paymentId);
+        return new Payment(new SignedSpend(spend, keys.signDigest(walletIndexes[rank], Hash.ZERO)), List.of(lock));
     }
 
     private LockSet getLockSet(int rank) {

@@ -72,6 +72,7 @@ public record BenchReport(
     public record Second(
             long attempted,
             long acceptedInTime,
+            double successRatio,
             @JsonProperty("latency_ms") Latency latencyMillis) {}
 
     /** Returns whether a promise was violated or an accepted transfer did not settle. */

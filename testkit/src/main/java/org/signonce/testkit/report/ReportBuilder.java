@@ -96,7 +96,10 @@ public final class ReportBuilder {
                 faults,
                 seconds.stream()
                         .map(second -> new BenchReport.Second(
-                                second.getAttempted(), second.getAcceptedInTime(), BenchReport.Latency.of(second)))
+                                second.getAttempted(),
+                                second.getAcceptedInTime(),
+                                second.getSuccessRatio(),
+                                BenchReport.Latency.of(second)))
                         .toList());
     }
 

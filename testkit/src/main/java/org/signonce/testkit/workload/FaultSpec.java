@@ -14,7 +14,8 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
     /**
      * One fault.
      *
-     * @param role the role from which a node is drawn; null means the guarantors, or the ledger for a stall
+     * @param role the role from which a node is drawn; null means the guarantors, the ledger for a stall, or
+     *     every role for a rolling restart
      * @param node the name of the node, instead of a drawn one
      * @param wholeGroup whether the fault hits every node of the operator, ledger partition or gateway group
      * @param amountMillis the size of a clock step, or the delay of each sync of a slow disk
@@ -33,6 +34,9 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
             if (role != null && node != null) {
                 throw new IllegalArgumentException(
                         "role and node are mutually exclusive, got " + role + " and " + node);
+            }
+            if (type == FaultType.ROLLING_RESTART && (node != null || wholeGroup)) {
+                throw new IllegalArgumentException("node and whole_group are not supported for type " + type);
             }
             requireRange("duration_millis", durationMillis, 0, MAX_MILLIS);
             requireRange("amount_millis", amountMillis, type == FaultType.CLOCK_STEP ? -MAX_MILLIS : 0, MAX_MILLIS);

@@ -6,6 +6,8 @@ import java.util.Locale;
 /** The faults that a workload can schedule. docs/workloads.md describes each. */
 public enum FaultType {
     KILL,
+    RESTART,
+    ROLLING_RESTART,
     PAUSE,
     POWER_LOSS,
     PARTITION,

@@ -26,6 +26,7 @@ public record TrafficSpec(
         double abortRatio,
         Retries retries,
         Refunds refunds,
+        Forgeries forgeries,
         double statusQueryRatio,
         double floodRatePerSecond,
         int loadThreads,
@@ -54,6 +55,7 @@ public record TrafficSpec(
             /* abortRatio= */ 0,
             new Retries(0, 0.5, 2, 500),
             new Refunds(0, 1_000),
+            new Forgeries(0, 0),
             /* statusQueryRatio= */ 0,
             /* floodRatePerSecond= */ 0,
             /* loadThreads= */ 0,
@@ -116,6 +118,14 @@ public record TrafficSpec(
         public Refunds {
             requireRatio("ratio", ratio);
             requireRange("delay_millis", delayMillis, 0, 60_000);
+        }
+    }
+
+    /** The forged payments per honest tap that go through its terminal, and straight to every member of its committee. */
+    public record Forgeries(double terminalRatio, double guarantorRatio) {
+        public Forgeries {
+            requireRatio("terminal_ratio", terminalRatio);
+            requireRatio("guarantor_ratio", guarantorRatio);
         }
     }
 
