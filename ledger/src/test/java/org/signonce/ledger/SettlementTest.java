@@ -100,6 +100,34 @@ class SettlementTest {
                 .startsWith(IntervalSet.EMPTY);
     }
 
+    /** One partition has more than one page of locks, and no tree is complete. */
+    @Test
+    void closedLocksHaveTheDistinctNumbersThatTheirProofsState() {
+        List<SigningKey> ownerKeys = new ArrayList<>(Collections.nCopies(1_100, lock.ownerKey()));
+        IntStream.range(0, 20).forEach(_ -> ownerKeys.add(ledger.keys.createKey()));
+        List<OwnedLock> locks = ledger.fundLocks(ownerKeys, 1, SimulatedLedger.DISTANT_HEIGHT);
+        List<List<Long>> expectedNumbers = locks.stream()
+                .map(owned -> List.of(ledger.getLock(owned.lock()).proof().getLockNumber()))
+                .toList();
+        List<SignedSpend> spends = locks.stream()
+                .map(owned -> ledger.createSpend(owned, 0, 1, merchant))
+                .toList();
+        List<LockReference> references = IntStream.range(0, locks.size())
+                .mapToObj(index -> new LockReference(
+                        spends.get(index).spend().partitionKey(),
+                        locks.get(index).id().word0(),
+                        locks.get(index).id().word1()))
+                .toList();
+        assertThat(ledger.<List<List<Long>>>call(callback -> ledger.client.getClosedLockNumbers(references, callback)))
+                .containsOnly(List.of());
+
+        ledger.submit(spends.stream().map(ledger::certify).toList());
+
+        assertThat(ledger.<List<List<Long>>>call(callback -> ledger.client.getClosedLockNumbers(references, callback)))
+                .doesNotHaveDuplicates()
+                .isEqualTo(expectedNumbers);
+    }
+
     @Test
     void anotherSubsetOfVotesIsTheSameCertificate() {
         SignedSpend spend = ledger.createSpend(lock, 100, 280, merchant);

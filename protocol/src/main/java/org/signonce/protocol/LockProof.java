@@ -11,6 +11,12 @@ public sealed interface LockProof extends Encodable {
     /** Returns the height of the batch that created the lock. */
     long getCreationHeight();
 
+    /**
+     * Returns the lock's {@link LockNumber}. The proof must authenticate it, and the ledger must list it when the lock is
+     * closed; otherwise a guarantor would sign the closed lock again.
+     */
+    long getLockNumber();
+
     static LockProof readFrom(ByteReader reader) {
         int tag = reader.readByte();
         if (tag != BatchInclusion.TAG) {
@@ -26,6 +32,11 @@ public sealed interface LockProof extends Encodable {
         @Override
         public long getCreationHeight() {
             return header.header().height();
+        }
+
+        @Override
+        public long getLockNumber() {
+            return LockNumber.of(getCreationHeight(), path.getPosition());
         }
 
         @Override

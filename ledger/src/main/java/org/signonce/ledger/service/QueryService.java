@@ -11,7 +11,6 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.BatchArchive;
 import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.state.StoredMovementPage;
-import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -122,7 +121,8 @@ public final class QueryService {
                                 spends,
                                 statuses,
                                 partition.getSetup().ledgerKey())));
-        serve(LedgerMethods.GET_SPENT_RANGES, this::getSpentRanges);
+        serve(LedgerMethods.GET_SPENT_RANGES, locks -> queryLocks(locks, PartitionView::getSpentRanges));
+        serve(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, locks -> queryLocks(locks, PartitionView::getClosedLockNumbers));
         serve(
                 LedgerMethods.GET_REGISTRY,
                 _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
@@ -215,10 +215,13 @@ public final class QueryService {
                         .toList());
     }
 
-    private CallResult<List<IntervalSet>> getSpentRanges(List<LockReference> locks) {
+    private <R> CallResult<List<R>> queryLocks(
+            List<LockReference> locks, BiFunction<PartitionView, LockReference, R> query) {
         return answerIfLocal(
                 locks.stream().mapToInt(getRouting()::getLockPartition),
-                () -> locks.stream().map(partition.getView()::getSpentRanges).toList());
+                () -> locks.stream()
+                        .map(lock -> query.apply(partition.getView(), lock))
+                        .toList());
     }
 
     private CallResult<SealedBatch> getBatch(long height) {

@@ -10,6 +10,7 @@ import org.signonce.ledger.store.LruCache;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.BatchHeader;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.LockProof;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.SignedHeader;
@@ -33,6 +34,7 @@ import org.signonce.protocol.crypto.SigningKey;
 public final class BatchArchive {
     private static final int CACHED_BATCH_COUNT = 64;
     private static final int CACHED_PAGE_COUNT = 128;
+    private static final int CACHED_SUMMARY_LIST_COUNT = 1024;
     private static final int EXPORT_PAGE_BYTES = 1 << 20;
     private static final int EXPORT_PAGE_BLOCKS = 512;
 
@@ -78,6 +80,7 @@ public final class BatchArchive {
     private final LruCache<Batch> batches = new LruCache<>(CACHED_BATCH_COUNT);
     private final LruCache<Subtree> subtrees = new LruCache<>(CACHED_PAGE_COUNT);
     private final LruCache<LongArrayList> blockLists = new LruCache<>(4);
+    private final LruCache<List<PartitionSummary>> summaryLists = new LruCache<>(CACHED_SUMMARY_LIST_COUNT);
     private LongArrayList batchPointers = new LongArrayList();
     private Hash lastHeaderHash = Hash.ZERO;
 
@@ -157,6 +160,19 @@ public final class BatchArchive {
                 entry.spentCoins().ranges(),
                 entry.state(),
                 entry.spentCoins().amount());
+    }
+
+    /** Returns the number that the proof of {@code entry} states. Requires that its batch is sealed. */
+    long getLockNumber(LockEntry entry) {
+        List<PartitionSummary> summaries = summaryLists.getOrLoad(
+                entry.createdHeight(), height -> readContents(height).summaries());
+        long partitionPosition = MerkleTree.computePosition(1, partition, summaries.size());
+        return LockNumber.of(
+                entry.createdHeight(),
+                MerkleTree.computePosition(
+                        partitionPosition,
+                        entry.leafIndex(),
+                        summaries.get(partition).lockCount()));
     }
 
     Contents readContents(long height) {

@@ -120,6 +120,12 @@ final class LockTable {
                 : getEntry(row);
     }
 
+    @Nullable
+    LockEntry findClosed(LockReference lock) {
+        return historyIndex.findByPrefix(
+                HistoryIndex.Kind.CLOSED_LOCK, lock.idWord0(), lock.idWord1(), LockEntry::readFrom);
+    }
+
     int findRow(Hash lockId) {
         return rowsById.find(lockId.word0(), row -> getId(row).equals(lockId));
     }

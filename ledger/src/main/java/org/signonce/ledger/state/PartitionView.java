@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -156,6 +157,12 @@ public final class PartitionView {
             return IntervalSet.ofBounds(0, Long.MAX_VALUE);
         }
         return coins.isExact() ? coins.ranges() : IntervalSet.EMPTY;
+    }
+
+    public List<Long> getClosedLockNumbers(LockReference lock) {
+        LockEntry entry = data.locks().findClosed(lock);
+        long lockNumber = entry != null && isSealed(entry) ? data.archive().getLockNumber(entry) : LockNumber.NONE;
+        return lockNumber == LockNumber.NONE ? List.of() : List.of(lockNumber);
     }
 
     public OwnerLocksPage getOwnerLocks(OwnerLocksRequest request) {

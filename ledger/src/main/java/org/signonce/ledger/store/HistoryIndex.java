@@ -2,6 +2,7 @@ package org.signonce.ledger.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -59,13 +60,23 @@ public final class HistoryIndex {
     }
 
     public <T> @Nullable T find(Kind kind, Hash key, Function<ByteReader, T> valueReader) {
-        long hash = HashCommon.murmurHash3(key.word0() ^ seed);
+        return find(kind, key.word0(), key::equals, valueReader);
+    }
+
+    /** Finds a value by the first 128 bits of its key. */
+    public <T> @Nullable T findByPrefix(Kind kind, long word0, long word1, Function<ByteReader, T> valueReader) {
+        return find(kind, word0, key -> key.word0() == word0 && key.word1() == word1, valueReader);
+    }
+
+    private <T> @Nullable T find(
+            Kind kind, long word0, Predicate<Hash> keyFilter, Function<ByteReader, T> valueReader) {
+        long hash = HashCommon.murmurHash3(word0 ^ seed);
         long bucket = buckets.get(getBucketIndex(hash), 0);
         long pointer = (bucket & getFilterBit(hash)) == 0 ? HistoryFile.NULL_POINTER : bucket & POINTER_MASK;
         while (pointer != HistoryFile.NULL_POINTER) {
             ByteReader reader = new ByteReader(networkId, history.read(pointer));
             pointer = reader.readVarint();
-            if (reader.readByte() == kind.id && Hash.readFrom(reader).equals(key)) {
+            if (reader.readByte() == kind.id && keyFilter.test(Hash.readFrom(reader))) {
                 return valueReader.apply(reader);
             }
         }

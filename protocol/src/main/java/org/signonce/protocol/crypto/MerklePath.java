@@ -32,6 +32,11 @@ public final class MerklePath implements Encodable {
         return siblings.length / Hash.BYTES;
     }
 
+    /** Returns the leaf's position in a tree whose root is 1 and whose node {@code p} has the children 2p and 2p + 1. */
+    public long getPosition() {
+        return 1L << getDepth() | directions;
+    }
+
     /** Returns this path continued by {@code upperPath}, which starts at this path's root. */
     public MerklePath concat(MerklePath upperPath) {
         byte[] joined = Arrays.copyOf(siblings, siblings.length + upperPath.siblings.length);

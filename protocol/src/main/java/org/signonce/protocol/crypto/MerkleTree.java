@@ -56,6 +56,17 @@ public final class MerkleTree {
         return networkId.hash(NODE, left, right);
     }
 
+    /** Returns the {@link MerklePath#getPosition} of a leaf of the subtree at {@code rootPosition}. */
+    public static long computePosition(long rootPosition, long leafIndex, long leafCount) {
+        if (leafCount <= 1) {
+            return rootPosition;
+        }
+        long leftCount = Long.highestOneBit(leafCount - 1);
+        return leafIndex < leftCount
+                ? computePosition(2 * rootPosition, leafIndex, leftCount)
+                : computePosition(2 * rootPosition + 1, leafIndex - leftCount, leafCount - leftCount);
+    }
+
     private static byte[] flatten(int count, IntFunction<Hash> hashes) {
         byte[] bytes = new byte[Math.multiplyExact(count, Hash.BYTES)];
         for (int index = 0; index < count; index++) {

@@ -227,12 +227,23 @@ public final class LedgerClient {
 
     /** See {@link LedgerMethods#GET_SPENT_RANGES}. */
     public void getSpentRanges(List<LockReference> locks, Consumer<CallResult<List<IntervalSet>>> callback) {
-        new PartitionedCall<LockReference, IntervalSet>(
+        queryLocks(LedgerMethods.GET_SPENT_RANGES, locks, callback);
+    }
+
+    /** See {@link LedgerMethods#GET_CLOSED_LOCK_NUMBERS}. */
+    public void getClosedLockNumbers(List<LockReference> locks, Consumer<CallResult<List<List<Long>>>> callback) {
+        queryLocks(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, locks, callback);
+    }
+
+    private <R> void queryLocks(
+            Method<List<LockReference>, List<R>> method,
+            List<LockReference> locks,
+            Consumer<CallResult<List<R>>> callback) {
+        new PartitionedCall<LockReference, R>(
                         locks,
                         _ -> 1,
                         LedgerMethods.MAX_LOCK_REFERENCES,
-                        (partition, chunk, onAnswered) ->
-                                caller.call(partition, LedgerMethods.GET_SPENT_RANGES, chunk, onAnswered),
+                        (partition, chunk, onAnswered) -> caller.call(partition, method, chunk, onAnswered),
                         callback)
                 .start(environment, routing::getLockPartition);
     }

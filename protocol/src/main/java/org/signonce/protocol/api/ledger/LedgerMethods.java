@@ -5,6 +5,7 @@ import java.util.List;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -113,6 +114,16 @@ public final class LedgerMethods {
             "get_spent_ranges",
             Codec.of(LockReference::readFrom).toListCodec("lock count", MAX_LOCK_REFERENCES),
             Codec.of(IntervalSet::readFrom).toListCodec("lock count", MAX_LOCK_REFERENCES));
+
+    /**
+     * Returns, for each lock that is fully spent or reclaimed, every {@link LockNumber} that a proof of it can state. The
+     * list is empty for any other lock.
+     */
+    public static final Method<List<LockReference>, List<List<Long>>> GET_CLOSED_LOCK_NUMBERS = define(
+            335,
+            "get_closed_lock_numbers",
+            Codec.of(LockReference::readFrom).toListCodec("lock count", MAX_LOCK_REFERENCES),
+            LockNumber.LIST_CODEC.toListCodec("lock count", MAX_LOCK_REFERENCES));
 
     /** Any partition answers, with its copy as of the last batch. */
     public static final Method<Empty, NetworkPolicy> GET_POLICY =
