@@ -28,3 +28,9 @@ determine a run. The HTTP exporter is not used, since the admin server already s
 
 Names and labels are unchanged. The text differs in ways that a Prometheus parser ignores: labels are sorted by name, and counters,
 gauges and bucket bounds are written as `1.0` and not `1`. The console's parser accepts both forms.
+
+## Correction: only the model and the text format
+
+The client's metric classes load `PrometheusProperties` in a static initializer. It opens the file that `PROMETHEUS_CONFIG` names, and the variable
+overrides the system property, so a program cannot prevent that. With a missing file, every server and the Java SDK failed to start. `Counter` and
+`Histogram` therefore hold their own cells again, and the client still validates, escapes and formats their snapshots.

@@ -1,24 +1,22 @@
 package org.signonce.runtime.metrics;
 
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import java.util.concurrent.atomic.LongAdder;
 
 /** One series of a monotonically increasing count. */
 public final class Counter {
-    private final CounterDataPoint series;
+    private final LongAdder count = new LongAdder();
 
-    Counter(CounterDataPoint series) {
-        this.series = series;
-    }
+    Counter() {}
 
     public void increment() {
-        series.inc();
+        count.increment();
     }
 
     public void add(long amount) {
-        series.inc(amount);
+        count.add(amount);
     }
 
     public long getValue() {
-        return series.getLongValue();
+        return count.sum();
     }
 }

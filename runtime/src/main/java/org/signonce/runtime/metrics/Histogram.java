@@ -1,17 +1,41 @@
 package org.signonce.runtime.metrics;
 
-import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.DoubleAdder;
 
 /** One series of a distribution over fixed buckets. */
 public final class Histogram {
-    private final DistributionDataPoint series;
+    private final double[] upperBounds;
+    private final AtomicLongArray bucketCounts;
+    private final DoubleAdder sum = new DoubleAdder();
 
-    Histogram(DistributionDataPoint series) {
-        this.series = series;
+    /** {@code upperBounds} are inclusive and ascending, and end with infinity. */
+    Histogram(double[] upperBounds) {
+        this.upperBounds = upperBounds;
+        this.bucketCounts = new AtomicLongArray(upperBounds.length);
     }
 
     public void record(double value) {
-        series.observe(value);
+        int index = 0;
+        while (value > upperBounds[index]) {
+            index++;
+        }
+        bucketCounts.incrementAndGet(index);
+        sum.add(value);
+    }
+
+    HistogramDataPointSnapshot createSnapshot(Labels labels) {
+        long[] counts = new long[upperBounds.length];
+        Arrays.setAll(counts, bucketCounts::get);
+        return HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
+                .sum(sum.sum())
+                .build();
     }
 
     /** Records a duration in a histogram whose unit is seconds. */

@@ -1,16 +1,19 @@
 package org.signonce.runtime.metrics;
 
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
@@ -20,61 +23,56 @@ import java.util.function.DoubleSupplier;
  *
  * <p>Names follow Prometheus conventions and start with {@code signonce_}. {@code labels} are alternating names and
  * values. Asking again for the same name and labels returns the same series; keep the result on a hot path.
+ *
+ * <p>The Prometheus client only validates and formats. Its own metric classes load the file that {@code PROMETHEUS_CONFIG}
+ * names in a static initializer, and fail if it is missing.
  */
 public final class Metrics {
     private static final double[] SECONDS_BOUNDS = {
-        0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2.5, 5, 30
+        0.0001,
+        0.00025,
+        0.0005,
+        0.001,
+        0.0025,
+        0.005,
+        0.01,
+        0.025,
+        0.05,
+        0.1,
+        0.2,
+        0.3,
+        0.5,
+        1,
+        2.5,
+        5,
+        30,
+        Double.POSITIVE_INFINITY
     };
     private static final double[] SIZE_BOUNDS = {
-        1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096, 16_384, 65_536, 262_144, 1_048_576
+        1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096, 16_384, 65_536, 262_144, 1_048_576, Double.POSITIVE_INFINITY
     };
 
-    private record Family(String name, List<String> labelNames) {
-        static Family of(String name, String... labels) {
-            if (labels.length % 2 != 0) {
-                throw new IllegalArgumentException("labels must be name-value pairs, got " + String.join(",", labels));
-            }
-            return new Family(name, List.of(selectAlternate(labels, 0)));
-        }
-    }
+    private record Family<T>(String name, String help, Map<Labels, T> seriesByLabels) {}
 
-    private final PrometheusRegistry registry = new PrometheusRegistry();
-    private final Map<Family, io.prometheus.metrics.core.metrics.Counter> counters = new ConcurrentHashMap<>();
-    private final Map<Family, io.prometheus.metrics.core.metrics.Histogram> histograms = new HashMap<>();
-    private final Map<Family, Map<List<String>, DoubleSupplier>> gauges = new HashMap<>();
+    private final Map<String, Family<Counter>> counters = new ConcurrentHashMap<>();
+    private final Map<String, Family<Histogram>> histograms = new HashMap<>();
+    private final Map<String, Family<DoubleSupplier>> gauges = new HashMap<>();
 
     public Counter getCounter(String name, String help, String... labels) {
-        var counter = counters.computeIfAbsent(
-                Family.of(name, labels),
-                _ -> io.prometheus.metrics.core.metrics.Counter.builder()
-                        .name(name)
-                        .help(help)
-                        .labelNames(selectAlternate(labels, 0))
-                        .withoutExemplars()
-                        .register(registry));
-        return new Counter(counter.labelValues(selectAlternate(labels, 1)));
+        return getSeries(counters, name, help).computeIfAbsent(Labels.of(labels), _ -> new Counter());
     }
 
     /** Returns a histogram with latency buckets if {@code name} ends in {@code _seconds}, else with size buckets. */
     public Histogram getHistogram(String name, String help, String... labels) {
-        // Exemplars and native histograms would read the system clock and start a timer thread.
-        var histogram = histograms.computeIfAbsent(
-                Family.of(name, labels),
-                _ -> io.prometheus.metrics.core.metrics.Histogram.builder()
-                        .name(name)
-                        .help(help)
-                        .labelNames(selectAlternate(labels, 0))
-                        .classicOnly()
-                        .classicUpperBounds(name.endsWith("_seconds") ? SECONDS_BOUNDS : SIZE_BOUNDS)
-                        .withoutExemplars()
-                        .register(registry));
-        return new Histogram(histogram.labelValues(selectAlternate(labels, 1)));
+        return getSeries(histograms, name, help)
+                .computeIfAbsent(
+                        Labels.of(labels),
+                        _ -> new Histogram(name.endsWith("_seconds") ? SECONDS_BOUNDS : SIZE_BOUNDS));
     }
 
     /** Registers or replaces a gauge. {@code value} is evaluated on the event loop at each collection. */
     public void registerGauge(String name, String help, DoubleSupplier value, String... labels) {
-        gauges.computeIfAbsent(Family.of(name, labels), family -> registerGaugeFamily(family, help))
-                .put(List.of(selectAlternate(labels, 1)), value);
+        getSeries(gauges, name, help).put(Labels.of(labels), value);
     }
 
     /**
@@ -96,29 +94,46 @@ public final class Metrics {
     public String formatPrometheusText() {
         var text = new ByteArrayOutputStream();
         try {
-            PrometheusTextFormatWriter.create().write(text, registry.scrape());
+            PrometheusTextFormatWriter.create().write(text, createSnapshots());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return text.toString(StandardCharsets.UTF_8);
     }
 
-    private Map<List<String>, DoubleSupplier> registerGaugeFamily(Family family, String help) {
-        Map<List<String>, DoubleSupplier> suppliersByLabelValues = new LinkedHashMap<>();
-        GaugeWithCallback.builder()
-                .name(family.name())
-                .help(help)
-                .labelNames(family.labelNames().toArray(String[]::new))
-                .callback(callback -> suppliersByLabelValues.forEach((labelValues, supplier) ->
-                        callback.call(supplier.getAsDouble(), labelValues.toArray(String[]::new))))
-                .register(registry);
-        return suppliersByLabelValues;
+    private MetricSnapshots createSnapshots() {
+        var snapshots = MetricSnapshots.builder();
+        for (Family<Counter> family : counters.values()) {
+            var snapshot = CounterSnapshot.builder()
+                    .name(family.name().replaceFirst("_total$", ""))
+                    .help(family.help());
+            family.seriesByLabels()
+                    .forEach((labels, counter) -> snapshot.dataPoint(CounterDataPointSnapshot.builder()
+                            .labels(labels)
+                            .value((double) counter.getValue())
+                            .build()));
+            snapshots.metricSnapshot(snapshot.build());
+        }
+        for (Family<Histogram> family : histograms.values()) {
+            var snapshot = HistogramSnapshot.builder().name(family.name()).help(family.help());
+            family.seriesByLabels()
+                    .forEach((labels, histogram) -> snapshot.dataPoint(histogram.createSnapshot(labels)));
+            snapshots.metricSnapshot(snapshot.build());
+        }
+        for (Family<DoubleSupplier> family : gauges.values()) {
+            var snapshot = GaugeSnapshot.builder().name(family.name()).help(family.help());
+            family.seriesByLabels()
+                    .forEach((labels, value) -> snapshot.dataPoint(GaugeDataPointSnapshot.builder()
+                            .labels(labels)
+                            .value(value.getAsDouble())
+                            .build()));
+            snapshots.metricSnapshot(snapshot.build());
+        }
+        return snapshots.build();
     }
 
-    /** Returns the label names for {@code firstIndex} 0, and the label values for 1. */
-    private static String[] selectAlternate(String[] labels, int firstIndex) {
-        String[] selected = new String[labels.length / 2];
-        Arrays.setAll(selected, index -> labels[2 * index + firstIndex]);
-        return selected;
+    private static <T> Map<Labels, T> getSeries(Map<String, Family<T>> families, String name, String help) {
+        return families.computeIfAbsent(name, _ -> new Family<>(name, help, new ConcurrentHashMap<>()))
+                .seriesByLabels();
     }
 }

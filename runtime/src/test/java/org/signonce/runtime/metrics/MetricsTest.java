@@ -2,10 +2,41 @@ package org.signonce.runtime.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MetricsTest {
+    /** Prints one metric of each type. */
+    static final class Exporter {
+        private Exporter() {}
+
+        static void main() {
+            Metrics metrics = new Metrics();
+            metrics.getCounter("errors_total", "Errors.").increment();
+            metrics.getHistogram("latency_seconds", "Latency.").record(1);
+            metrics.registerGauge("ratio", "Ratio.", () -> 0.5);
+            System.out.print(metrics.formatPrometheusText());
+        }
+    }
+
+    @Test
+    void shouldIgnoreThePrometheusConfigVariable(@TempDir Path directory) throws Exception {
+        var builder = new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Exporter.class.getName());
+        builder.environment()
+                .put("PROMETHEUS_CONFIG", directory.resolve("missing.yml").toString());
+        Process process = builder.redirectErrorStream(true).start();
+
+        assertThat(process.inputReader().readAllLines())
+                .contains("errors_total 1.0", "latency_seconds_count 1", "ratio 0.5");
+        assertThat(process.waitFor()).isZero();
+    }
+
     @Test
     void shouldFormatCumulativeBucketsAndEscapedLabels() {
         Metrics metrics = new Metrics();
