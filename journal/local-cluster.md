@@ -25,7 +25,8 @@ The JVM has no option that hides its warning about the Vector API module, so the
 ## Ports
 
 Asking the kernel for free ports fails twice: another process can take one before the node binds it, and an outgoing connection
-can take it while the node restarts. Clusters therefore use blocks below the ephemeral range. A listening socket on a block's
+can take it while the node restarts. Clusters therefore use blocks outside the ephemeral range, which they read from the kernel: the
+assumption that it starts at 32768 failed on a machine where it starts at 16384. A listening socket on a block's
 first port is its lock, which needs no files and is released when its holder dies.
 
 ## Ending the nodes

@@ -4,22 +4,43 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Consecutive loopback ports that no other local cluster uses.
  *
  * <p>Ports are divided into blocks, and a listening socket on the first port of a block is its lock. The kernel makes
  * that lock exclusive between processes and releases it when the holder dies. A cluster that outlives its launcher is
- * recognized by its bound ports. The blocks lie below the ephemeral range, so that an outgoing connection never takes
+ * recognized by its bound ports. Blocks outside the ephemeral range come first, so that an outgoing connection never takes
  * the port of a node that is restarting.
  */
 public final class PortReservation implements AutoCloseable {
-    private static final int FIRST_PORT = 16_384;
+    private static final int FIRST_PORT = 10_240;
     private static final int BLOCK_SIZE = 128;
-    private static final int BLOCK_COUNT = 128;
+    private static final int END_PORT = 65_536;
+
+    /** The ports that the kernel gives to outgoing connections, with inclusive bounds. */
+    record EphemeralRange(int firstPort, int lastPort) {
+        /** Covers the defaults of Linux and macOS. */
+        private static final EphemeralRange DEFAULT = new EphemeralRange(32_768, END_PORT - 1);
+
+        static EphemeralRange read(Path file) throws IOException {
+            if (!Files.isReadable(file)) {
+                return DEFAULT;
+            }
+            String[] bounds = Files.readAllLines(file).getFirst().strip().split("\\s+", 2);
+            return new EphemeralRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[1]));
+        }
+
+        boolean overlapsBlock(int lockPort) {
+            return lockPort <= lastPort && firstPort < lockPort + BLOCK_SIZE;
+        }
+    }
 
     private final List<ServerSocket> locks;
 
@@ -29,11 +50,20 @@ public final class PortReservation implements AutoCloseable {
 
     /** Reserves {@code slotCount} slots of {@code portsPerSlot} consecutive ports. */
     public static PortReservation reserve(int slotCount, int portsPerSlot) throws IOException {
+        return reserve(slotCount, portsPerSlot, EphemeralRange.read(Path.of("/proc/sys/net/ipv4/ip_local_port_range")));
+    }
+
+    static PortReservation reserve(int slotCount, int portsPerSlot, EphemeralRange ephemeralRange) throws IOException {
         int blockCount = Math.ceilDiv(slotCount, (BLOCK_SIZE - 1) / portsPerSlot);
-        int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+        List<Integer> lockPorts = new ArrayList<>();
+        for (int port = FIRST_PORT; port < END_PORT; port += BLOCK_SIZE) {
+            lockPorts.add(port);
+        }
+        Collections.shuffle(lockPorts);
+        lockPorts.sort(Comparator.comparing(ephemeralRange::overlapsBlock));
         var reservation = new PortReservation(new ArrayList<>());
-        for (int i = 0; i < BLOCK_COUNT && reservation.locks.size() < blockCount; i++) {
-            reservation.tryLockBlock(FIRST_PORT + (firstBlock + i) % BLOCK_COUNT * BLOCK_SIZE);
+        for (int i = 0; i < lockPorts.size() && reservation.locks.size() < blockCount; i++) {
+            reservation.tryLockBlock(lockPorts.get(i));
         }
         if (reservation.locks.size() < blockCount) {
             reservation.close();
