@@ -2,13 +2,14 @@
 
 The project's checker and load generator were changed together with the rules that they check. This audit uses neither. Its
 clients follow the user documentation, and it judges only what they send and receive. The scripts are in
-[`scripts/audit/`](scripts/audit), and need Linux and Node.js 20.
+`system-tests/audit`, and need Linux and Node.js 20.
 
-    node journal/scripts/audit/payments.mjs                        # 4 to 5 minutes; exits with 1 on a violation
-    node journal/scripts/audit/payments.mjs --check RECORD_FILE
-    node journal/scripts/audit/known-faults.mjs honest|variants|expiry|dishonest PRODUCT_DIRECTORY SDK_DIRECTORY
+    node system-tests/audit/payments.mjs                        # 4 to 5 minutes; exits with 1 on a violation
+    node system-tests/audit/payments.mjs --check RECORD_FILE
+    node system-tests/audit/known-faults.mjs honest|variants|expiry|dishonest
 
-`known-faults.mjs` needs a built checkout, and `npm ci` in its `sdk/typescript`.
+They need a built checkout, and `npm ci` in its `sdk/typescript`. `PaymentAuditTest` runs 30 s of load without copied wallets, because their split votes
+violate `only_overlap_waits` (finding 4). `KnownFaultsAuditTest` runs the `honest` suite.
 
 ## The promises
 
@@ -113,7 +114,7 @@ These further instances also pass now:
    The shopper's holdings were exact. `only_overlap_waits` reports this and was left as it is, so the audit fails in a run that has such a split. The remedy is
    the ledger rule of [stranded-taps.md](stranded-taps.md), which adds the votes for a voided spend to those for a spend to the owner.
 
-The cases keep the labels of the table above in the scripts. Two behaviors are as documented, but may surprise. `wallet sync` does not resume the reversal of a failed `wallet pay`; only the next `wallet pay`
+Two behaviors are as documented, but may surprise. `wallet sync` does not resume the reversal of a failed `wallet pay`; only the next `wallet pay`
 does. And `fund` can fail with `no_committee` against a healthy but cold committee on a busy machine, so callers must retry.
 
 ## Not covered

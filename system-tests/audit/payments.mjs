@@ -1,6 +1,6 @@
 // Records payments on a local 5-of-7 cluster under faults and cheating, then checks the record. Exits with 1 on a violation.
-//   node journal/scripts/audit/payments.mjs [LOAD_SECONDS]
-//   node journal/scripts/audit/payments.mjs --check RECORD_FILE
+//   node system-tests/audit/payments.mjs [LOAD_SECONDS [COPIED_WALLET_COUNT]]
+//   node system-tests/audit/payments.mjs --check RECORD_FILE
 import { appendFileSync, cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { printVerdict } from "./check-record.mjs";
@@ -11,8 +11,7 @@ const REVERSAL_WINDOW_MILLIS = 5_000;
 const readRecord = (file) => readFileSync(file, "utf8").trim().split("\n").map((line) => JSON.parse(line));
 if (process.argv[2] === "--check") process.exit(printVerdict(readRecord(process.argv[3])) ? 0 : 1);
 
-const sdkDirectory = join(checkoutDirectory, "sdk/typescript");
-const cluster = new Cluster(checkoutDirectory, sdkDirectory);
+const cluster = new Cluster();
 const recordFile = join(cluster.workDirectory, "record.jsonl");
 const recordEvent = (type, fields) => appendFileSync(recordFile, `${formatJson({ type, timeMillis: Date.now(), ...fields })}\n`);
 const recordError = (error) => recordEvent("error", { detail: error.stack });
@@ -135,18 +134,11 @@ async function withdrawBalance(merchant) {
   }
 }
 
-/** Replaces the acquirer's key three times, revokes the last replacement, and registers the acquirer's key again. */
+/** A merchant must not be able to prevent reversals by registering a key of its own. */
 async function replaceReversalKey(merchant) {
-  const keyFile = cluster.createPath("reversal-key");
-  for (let index = 0; index < 3; index++) {
-    writeFileSync(keyFile, generateHex(32), { mode: 0o600 });
-    await cluster.submitOperation(merchant.key, { kind: "registerReversalKey", key: cluster.readKey(keyFile).publicKey });
-    await sleep(drawInteger(1200));
-  }
-  const { exitCode } = await cluster.runCommand("merchant", "revoke-reversal-key", "--key-file", keyFile);
-  await cluster.submitOperation(merchant.key, { kind: "registerReversalKey", key: cluster.readKey(cluster.reversalKeyFile).publicKey });
-  recordEvent("key_replacement", { revocationExitCode: exitCode });
-  await sleep(5000);
+  const key = new cluster.sdk.SigningKey(generateHex(32)).publicKey;
+  const { outcome } = await cluster.submitOperation(merchant.key, { kind: "registerReversalKey", key });
+  recordEvent("key_replacement", { outcome });
 }
 
 /** Runs the faults of one role in turn. Each ends when its nodes are ready, so no group loses two disks at once. */
@@ -206,11 +198,8 @@ async function recordSnapshot(merchants, wallets, issuedAmount) {
   recordEvent("snapshot", { merchants: await Promise.all(merchants.map(readMerchant)), shoppers: await Promise.all(wallets.map(readShopper)) });
 }
 
-async function runAudit(loadSeconds) {
-  for (const [file, argumentList, cwd] of [[cluster.launcher, ["version"]], ["npm", ["ci"], sdkDirectory]]) {
-    const { exitCode, stderr } = await runProcess(file, argumentList, { cwd });
-    if (exitCode !== 0) throw new Error(`${file} exited with ${exitCode}: ${stderr}`);
-  }
+/** Each of `copiedWalletCount` wallets pays from two devices at once, which can split the votes. */
+async function runAudit(loadSeconds, copiedWalletCount) {
   logPhase(`starting the cluster in ${cluster.workDirectory}`);
   await cluster.start({ gateway_groups: 2, settings: { ledger: { reversal_window_millis: REVERSAL_WINDOW_MILLIS } } });
   cluster.onExchange = (exchange) => exchange.request && recordEvent("http", exchange);
@@ -222,13 +211,13 @@ async function runAudit(loadSeconds) {
   const [, , withdrawingMerchant, keyReplacingMerchant, commandMerchant] = merchants;
   const shops = merchants.slice(0, 4);
   const walletCopies = [];
-  for (const [index, { directory }] of wallets.slice(0, 3).entries()) {
+  for (const [index, { directory }] of wallets.slice(0, copiedWalletCount).entries()) {
     await wallets[index].close();
     cpSync(directory, `${directory}-copy`, { recursive: true });
     wallets[index] = Object.assign(await cluster.sdk.Wallet.open(cluster.network, directory), { isCopied: true });
     walletCopies.push(await cluster.sdk.Wallet.open(cluster.network, `${directory}-copy`));
   }
-  const honestWallets = wallets.slice(3);
+  const honestWallets = wallets.slice(copiedWalletCount);
   const terminals = await Promise.all(shops.map((shop) => cluster.sdk.Terminal.open(cluster.network, cluster.createPath("terminal"), shop.terminalApiKey)));
   const apiKeyFile = cluster.createPath("api-key");
   writeFileSync(apiKeyFile, commandMerchant.terminalApiKey, { mode: 0o600 });
@@ -248,13 +237,12 @@ async function runAudit(loadSeconds) {
     runJavaTaps(commandWallets[1], keyReplacingMerchant).catch(recordError),
     repeatUntilEnd(500, () => runCommandTap(commandWallets[2], commandMerchant, apiKeyFile)),
     repeatUntilEnd(200, async () => {
-      // A replaced key cannot refund, so the answer to a repeated refund would not tell whether the first one took effect.
       const tap = drawElement(drawElement([acceptedTaps, acceptedTaps.slice(-100)]));
-      if (tap && tap.merchant !== keyReplacingMerchant) startTask(refundTap(tap));
+      if (tap) startTask(refundTap(tap));
     }),
     repeatUntilEnd(200, async () => {
       const tap = drawElement(acceptedTaps.slice(-200));
-      if (tap && tap.merchant !== keyReplacingMerchant && Date.now() - tap.timeMillis < 30_000) await repeatTap(tap);
+      if (tap && Date.now() - tap.timeMillis < 30_000) await repeatTap(tap);
     }),
     repeatUntilEnd(2000, async () => {
       const [wallet, { publicKey: recipient }, amount] = [drawElement(honestWallets), drawElement(honestWallets), 1 + drawInteger(900)];
@@ -285,7 +273,7 @@ async function runAudit(loadSeconds) {
     const balances = await Promise.all([...allWallets, ...walletCopies].map(synchronizeWallet));
     return balances.every(({ pending, unsettled }) => Number(pending) + Number(unsettled) === 0);
   }, 45_000);
-  await sleep(4000);
+  await cluster.awaitBatches(4);
   await recordSnapshot(merchants, allWallets, 0);
   await Promise.all(merchants.map(({ account }) => cluster.issueFunds(account, FUNDED_AMOUNT)));
   await sleep(5000);
@@ -293,7 +281,7 @@ async function runAudit(loadSeconds) {
 }
 
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => cluster.stop().then(() => process.exit(130)));
-await runAudit(Number(process.argv[2] ?? 120)).catch(recordError);
+await runAudit(Number(process.argv[2] ?? 120), Number(process.argv[3] ?? 3)).catch(recordError);
 await cluster.stop();
 const hasPassed = printVerdict(readRecord(recordFile));
 if (hasPassed) rmSync(cluster.directory, { recursive: true });

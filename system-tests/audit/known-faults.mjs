@@ -1,15 +1,15 @@
-// Runs the steps of known faults against one built checkout, and prints what a user observes. Exits with 1 if a case fails.
-//   node journal/scripts/audit/known-faults.mjs honest|variants|expiry|dishonest PRODUCT_DIRECTORY SDK_DIRECTORY [CASE_PATTERN]
+// Runs the steps of known faults against this built checkout, and prints what a user observes. Exits with 1 if a case fails.
+//   node system-tests/audit/known-faults.mjs honest|variants|expiry|dishonest [CASE_PATTERN]
 import { spawn } from "node:child_process";
 import { rmSync } from "node:fs";
 import { resolve } from "node:path";
-import { sleep, waitUntil } from "./cluster.mjs";
+import { checkoutDirectory, sleep, waitUntil } from "./cluster.mjs";
 import { CONCURRENT_CASES, SEQUENTIAL_CASES } from "./fault-cases.mjs";
-import { cluster, collectVotes, describeAnswer, hasFailed, isFirstRelease, listNodes, payMerchant, productDirectory, refundPayment, reverseTap, runCase, signRange, submitBondOperation, submitCertificate, submitTap, suiteName } from "./steps.mjs";
+import { cluster, collectVotes, describeAnswer, hasFailed, listNodes, payMerchant, refundPayment, reverseTap, runCase, signRange, submitBondOperation, submitCertificate, submitTap, suiteName } from "./steps.mjs";
 import { EXPIRY_CASES, runIdleCommitteeCase, VARIANT_CASES } from "./variant-cases.mjs";
 
 const runConcurrently = (cases) => Promise.all(Object.entries(cases).map(([name, run]) => runCase(name, run)));
-const HONEST_TOPOLOGY = { nodes_per_operator: 1, gateway_groups: 2, settings: isFirstRelease ? {} : { ledger: { reversal_window_millis: 10_000 } } };
+const HONEST_TOPOLOGY = { nodes_per_operator: 1, gateway_groups: 2, settings: { ledger: { reversal_window_millis: 10_000 } } };
 
 async function runHonestSuite() {
   await cluster.start(HONEST_TOPOLOGY);
@@ -20,7 +20,7 @@ async function runHonestSuite() {
 async function runVariantSuite() {
   await cluster.start(HONEST_TOPOLOGY);
   await runConcurrently(VARIANT_CASES);
-  await runCase("A16 bonded committee without nodes", runIdleCommitteeCase);
+  await runCase("bonded committee without nodes", runIdleCommitteeCase);
 }
 
 async function runExpirySuite() {
@@ -30,10 +30,10 @@ async function runExpirySuite() {
 
 /** Operator 0 of a 3-of-5 committee equivocates, and has a bond of 200,000. The cases depend on one another. */
 async function runDishonestSuite() {
-  const ledgerSettings = { claim_window_millis: 8000, ...(isFirstRelease ? {} : { genesis_min_bond: 0 }) };
+  const ledgerSettings = { claim_window_millis: 8000, genesis_min_bond: 0 };
   await cluster.start({ nodes_per_operator: 1, committee_size: 5, threshold: 3, settings: { ledger: ledgerSettings } });
   const javaArguments = cluster.readJavaArguments("operator-0-0");
-  const libraryDirectory = resolve(productDirectory, "cli/target/lib");
+  const libraryDirectory = resolve(checkoutDirectory, "cli/target/lib");
   await cluster.killNodes(["operator-0-0"]);
   const mainArguments = ["org.signonce.testkit.adversary.DishonestGuarantorMain", javaArguments.at(-1), "equivocating"];
   const classPath = `${libraryDirectory}/*:${libraryDirectory}/bench/*`;
@@ -49,7 +49,7 @@ async function runDishonestSuite() {
   await cluster.killNodes(listNodes("watchtower"));
   const certifyToOwner = async (wallet, offset, amount, voters) => collectVotes(await signRange(wallet, wallet.publicKey, offset, amount), voters);
 
-  await runCase("A2 settled coins again after 5 s, at 3-of-5", async () => {
+  await runCase("settled coins again after 5 s, at 3-of-5", async () => {
     const tap = await signRange(wallets[0], merchants[3].account, 0, 1000);
     await submitCertificate(await certifyToOwner(wallets[0], 0, 500, [0, 1, 2]));
     await sleep(5000);
@@ -86,8 +86,8 @@ async function runDishonestSuite() {
   await sleep(5000);
   const readBalances = () => Promise.all(merchants.slice(0, 3).map(({ account }) => cluster.getBalance(account)));
   const lockPayments = await readBalances();
-  await runCase("A3 partial overlap", async () => [lockPayments[1] + lockPayments[2] === 99_998, { answers: answers.map(describeAnswer), lockPayments }]);
-  await runCase("A10 claim in the list, the report and the settlement", async () => {
+  await runCase("partial overlap", async () => [lockPayments[1] + lockPayments[2] === 99_998, { answers: answers.map(describeAnswer), lockPayments }]);
+  await runCase("claim in the list, the report and the settlement", async () => {
     const fetchBody = async (path) => (await cluster.callApiUntilFinal(merchants[0].apiKey, path)).body;
     const listed = (await cluster.listPayments(merchants[0])).map(({ status, paid_amount }) => `${status} ${paid_amount}`);
     const isReported = (await fetchBody("/v1/settlement/report")).includes(answers[0].body.spend_id);
@@ -95,14 +95,14 @@ async function runDishonestSuite() {
     return [listed.length === 1 && isReported && claims.claim_count === 1, { answer: describeAnswer(answers[0]), listed, isReported, claims }];
   });
   await sleep(9000);
-  await runCase("A4 the owner's own claims", async () => {
+  await runCase("the owner's own claims", async () => {
     const balances = await readBalances();
     return [balances.join() === "1000,99999,99999", { balances, ownerClaimPayment: (await cluster.getBalance(wallets[3].publicKey)) - 10_000_000 }];
   });
-  await runCase("A10 refund and reversal of paid claims", async () => {
+  await runCase("refund and reversal of paid claims", async () => {
     const before = await cluster.getHoldings(wallets[2].publicKey);
     const results = [await refundPayment(merchants[1], answers[1].body.id, 500), await reverseTap(merchants[1], taps[1]), await reverseTap(merchants[2], taps[2])];
-    await sleep(4000);
+    await cluster.awaitBatches(4);
     const [balances, returnedAmount] = [await readBalances(), (await cluster.getHoldings(wallets[2].publicKey)) - before];
     const listed = (await cluster.listPayments(merchants[1])).map((payment) => ({ ...payment, id: undefined, spend_id: undefined, payment_id: undefined }));
     return [balances.join() === "1000,0,0" && returnedAmount === 199_998, { answers: results.map(describeAnswer), balances, returnedAmount, listed }];
@@ -110,12 +110,12 @@ async function runDishonestSuite() {
 
   await Promise.all(listNodes("watchtower").map((node) => cluster.requireCommand("cluster", "restart", node)));
   await sleep(6000);
-  await runCase("A10 first submission of a spend that is already a claim", async () => {
+  await runCase("first submission of a spend that is already a claim", async () => {
     const answer = describeAnswer(await submitTap(merchants[3], claimedTap));
     return [answer !== "accepted", answer];
   });
   await cluster.killNodes([...listNodes("watchtower"), ...listNodes("ledger")]);
-  for (const [name, options] of [["A6 gateway restarted after a conviction", []], ["A6 gateway with an empty disk", ["--wipe"]]]) {
+  for (const [name, options] of [["gateway restarted after a conviction", []], ["gateway with an empty disk", ["--wipe"]]]) {
     await runCase(name, async () => {
       await cluster.killNodes(["gateway-0-0"], ...options);
       await cluster.requireCommand("cluster", "restart", "gateway-0-0");

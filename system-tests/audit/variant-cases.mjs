@@ -1,21 +1,21 @@
 import { cpSync, mkdirSync, readdirSync, readFileSync, rmSync, statSync, symlinkSync, writeFileSync } from "node:fs";
-import { join, resolve } from "node:path";
-import { formatJson, generateHex, isReversalDone, runProcess, sleep, sumBy, waitUntil } from "./cluster.mjs";
-import { cluster, collectVotes, createParties, describeAnswer, generateKey, listNodes, payMerchant, productDirectory, refundPayment, registerIdleOperator, registerReversalKey, reverseTap, signRange, signWithCommand, submitBondOperation, submitCertificate, submitTap, synchronizeCommandWallet, transferFunds } from "./steps.mjs";
+import { join } from "node:path";
+import { checkoutDirectory, formatJson, generateHex, isReversalDone, runProcess, sleep, sumBy, waitUntil } from "./cluster.mjs";
+import { cluster, collectVotes, createParties, describeAnswer, generateKey, listNodes, payMerchant, refundPayment, registerIdleOperator, registerReversalKey, reverseTap, signRange, signWithCommand, submitBondOperation, submitCertificate, submitTap, synchronizeCommandWallet, transferFunds } from "./steps.mjs";
 
 /** Further instances of each kind of fault. They stop no node. */
 export const VARIANT_CASES = {
-  async "A1 batch with duplicates and a replay"() {
+  async "batch with duplicates and a replay"() {
     const [wallet, merchant] = await createParties(1000);
     const tap = await cluster.signTap(wallet, merchant, 100);
     const payments = [tap, tap, { ...tap, payment_id: `1-${generateHex(16)}` }, { ...tap, amount: 101 }];
     const { body } = await cluster.callApi(0, merchant.terminalApiKey, "/v1/payment-batches", { payments });
     const answers = body.results.map((result) => result.error?.code ?? result.payment.status);
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const balance = await cluster.getBalance(merchant.account);
     return [balance === 100 && answers.join() === "accepted,accepted,wrong_payment_id,wrong_amount", { answers, balance }];
   },
-  async "A7 submission after the guarantors have forgotten the spend"() {
+  async "submission after the guarantors have forgotten the spend"() {
     const [wallet, merchant] = await createParties(1000);
     const paidTaps = [];
     for (const amount of [100, 110, 120]) paidTaps.push((await payMerchant(wallet, merchant, amount)).tap);
@@ -30,7 +30,7 @@ export const VARIANT_CASES = {
     const answers = (await Promise.all([voidedTap, ...paidTaps].map((tap) => submitTap(merchant, tap, 4)))).map(describeAnswer);
     return [answers.indexOf("accepted") === 3, answers];
   },
-  async "A8 a debt does not use the reserve of another payment"() {
+  async "a debt does not use the reserve of another payment"() {
     const [[wallet, merchant], otherWallet] = await Promise.all([createParties(300), cluster.createWallet(300)]);
     const { tap } = await payMerchant(wallet, merchant, 300);
     await waitUntil(async () => (await transferFunds(merchant, 300)) === "applied", 30_000);
@@ -38,11 +38,11 @@ export const VARIANT_CASES = {
     const { id } = await payMerchant(otherWallet, merchant, 300);
     await sleep(2000);
     const answer = describeAnswer(await refundPayment(merchant, id, 300));
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const holdings = await Promise.all([wallet, otherWallet].map(({ publicKey }) => cluster.getHoldings(publicKey)));
     return [answer === "refunded" && holdings.join() === "0,300", { answer, holdings }];
   },
-  async "A8 late refunds race one another and a withdrawal"() {
+  async "late refunds race one another and a withdrawal"() {
     const merchant = await cluster.createMerchant();
     const wallets = await Promise.all([0, 1, 2, 3].map(() => cluster.createWallet(1000)));
     const payments = await Promise.all(wallets.map((wallet) => payMerchant(wallet, merchant, 1000)));
@@ -63,7 +63,7 @@ export const VARIANT_CASES = {
     const balance = await cluster.getBalance(merchant.account);
     return [receivedAmount === 10 * refundCount && balance + receivedAmount + 10 * withdrawalCount === 300, { refundCount, withdrawalCount, receivedAmount, balance }];
   },
-  async "A9 key registered and replaced in one batch"() {
+  async "key registered and replaced in one batch"() {
     const wallet = await cluster.createWallet(1000);
     const results = [];
     for (let index = 0; index < 6; index++) {
@@ -76,12 +76,12 @@ export const VARIANT_CASES = {
       const first = await registerReversalKey(merchant, cluster.readKey(cluster.reversalKeyFile).publicKey);
       const answer = describeAnswer(await submitTap(merchant, tap));
       const second = await registerReversalKey(merchant, generateKey().publicKey);
-      await sleep(2500);
+      await cluster.awaitBatches(3);
       results.push({ isOneBatch: first.height === second.height, answer, reversal: describeAnswer(await reverseTap(merchant, tap, 3, 4000)) });
     }
     return [results.every(({ answer, reversal }) => answer !== "accepted" || reversal === "refund_due"), results.map((result) => Object.values(result).join(" "))];
   },
-  async "A11 each file of a wallet damaged, truncated or deleted"() {
+  async "each file of a wallet damaged, truncated or deleted"() {
     const [[wallet, merchant], commandWallet] = await Promise.all([createParties(5000), cluster.createCommandWallet(5000)]);
     await cluster.signTap(wallet, merchant, 100);
     await wallet.close();
@@ -119,7 +119,7 @@ export const VARIANT_CASES = {
     }
     return [reusedNames.length === 0, { reusedNames, counts }];
   },
-  async "A12 TypeScript process copies its open wallet"() {
+  async "TypeScript process copies its open wallet"() {
     const { directory } = await cluster.createWallet(1000);
     cpSync(directory, `${directory}-backup`, { recursive: true, filter: (path) => !statSync(path).isSocket() });
     const script = `const sdk = await import(${formatJson(join(cluster.sdkDirectory, "target/src/index.js"))});
@@ -127,14 +127,14 @@ export const VARIANT_CASES = {
     const { exitCode } = await runProcess(process.execPath, ["--input-type=module", "-e", script, cluster.networkFile, directory]);
     return [exitCode !== 0, exitCode === 0 ? "opened" : "refused"];
   },
-  async "A12 two openers of a Java wallet"() {
+  async "two openers of a Java wallet"() {
     const { directory } = await cluster.createCommandWallet(1000);
     symlinkSync(directory, `${directory}-link`);
-    const options = ["--enable-native-access=ALL-UNNAMED", "-cp", join(resolve(productDirectory), "cli/target/lib/*"), join(import.meta.dirname, "JavaOpeners.java")];
+    const options = ["--enable-native-access=ALL-UNNAMED", "-cp", join(checkoutDirectory, "cli/target/lib/*"), join(import.meta.dirname, "JavaOpeners.java")];
     const { stdout, stderr } = await runProcess(cluster.readJavaArguments("watchtower-0")[0], [...options, cluster.networkFile, directory, cluster.launcher], { env: cluster.environment });
     return [stdout.includes("refused") && !stdout.includes("opened"), stdout || stderr.slice(-500)];
   },
-  async "A14 overlap of two spends that both conflict with settled ones"() {
+  async "overlap of two spends that both conflict with settled ones"() {
     const [wallet, merchant] = await Promise.all([cluster.createCommandWallet(1000), cluster.createMerchant()]);
     const voteForRange = async (offset, amount, voters) => collectVotes(await signRange(wallet, merchant.account, offset, amount), voters);
     const { length } = cluster.network.committees[0].operators;
@@ -146,21 +146,21 @@ export const VARIANT_CASES = {
     const [, balance] = await synchronizeCommandWallet(wallet.directory, 750);
     return [balance.spendable + balance.account === 700 && balance.awaiting_reclaim === 50, balance];
   },
-  async "A17 two payers of one bond"() {
+  async "two payers of one bond"() {
     const [operator, payers] = [await registerIdleOperator("shared"), [generateKey(), generateKey()]];
     for (const [index, payer] of payers.entries()) {
       await cluster.issueFunds(payer.publicKey, 1000 + index);
       await submitBondOperation(payer, operator, 1000 + index);
     }
-    await sleep(2500);
+    await cluster.awaitBatches(3);
     const strangerOutcome = await submitBondOperation(payers[0], operator);
     await waitUntil(async () => (await submitBondOperation(cluster.issuerKey, operator)) === 1, 20_000);
     await submitBondOperation(cluster.issuerKey, operator);
-    await sleep(2500);
+    await cluster.awaitBatches(3);
     const balances = await Promise.all(payers.map(({ publicKey }) => cluster.getBalance(publicKey)));
     return [strangerOutcome === 40 && balances.join() === "1000,1001", { strangerOutcome, balances }];
   },
-  async "A18 directory whose name is not UTF-8"() {
+  async "directory whose name is not UTF-8"() {
     const cwd = cluster.createPath("latin");
     mkdirSync(cwd);
     const script = `mkdir $'caf\\xe9' && "$0" wallet create -w $'caf\\xe9/first'; echo "exit $?"; cd $'caf\\xe9' && "$0" wallet create -w second; echo "exit $?"`;
@@ -176,7 +176,7 @@ export async function runIdleCommitteeCase() {
     await cluster.issueFunds(cluster.issuerKey.publicKey, 1_000_000);
     await submitBondOperation(cluster.issuerKey, operator, 1_000_000);
   }
-  await sleep(2500);
+  await cluster.awaitBatches(3);
   await cluster.requireCommand("committee", "register", 6, "--operators", names.join(), "--threshold", 3);
   const wallets = await Promise.all([0, 1, 2, 3].flatMap(() => [cluster.createWallet(10), cluster.createCommandWallet(10)]));
   const recipients = wallets.map(() => generateKey().publicKey);
@@ -185,7 +185,7 @@ export async function runIdleCommitteeCase() {
       wallet.send ? wallet.send(recipients[index], 5n) : cluster.runCommand("wallet", "send", "-w", wallet.directory, "--to", recipients[index], "--amount", 5),
     ),
   );
-  await sleep(2500);
+  await cluster.awaitBatches(3);
   const owners = [...wallets.map(({ publicKey }) => publicKey), ...recipients];
   const lockCount = (await Promise.all(owners.map((owner) => cluster.ledger.getOwnerLocks(6, owner)))).flat().length;
   return [lockCount === 0, { lockCount }];
@@ -193,7 +193,7 @@ export async function runIdleCommitteeCase() {
 
 /** Needs short locks and a short accept margin. */
 export const EXPIRY_CASES = {
-  async "P3 taps until the lock expires, with a ledger outage"() {
+  async "taps until the lock expires, with a ledger outage"() {
     const [wallet, merchant] = await createParties(100_000);
     await wallet.reclaim();
     const taps = [];
@@ -216,7 +216,7 @@ export const EXPIRY_CASES = {
     const balances = await Promise.all([merchant.account, wallet.publicKey].map(cluster.getBalance));
     return [balances[0] === counts.accepted && balances[1] === 100_000 - counts.accepted && undoneAnswers.length === 0, { counts, balances, undoneAnswers }];
   },
-  async "A9 reversal after the grace period and the reclaim"() {
+  async "reversal after the grace period and the reclaim"() {
     const [wallet, merchant] = await createParties(1000);
     const [{ tap }, unsentTap] = [await payMerchant(wallet, merchant, 700), await cluster.signTap(wallet, merchant, 100)];
     await wallet.reclaim();
@@ -224,7 +224,7 @@ export const EXPIRY_CASES = {
     await waitUntil(async () => (await cluster.getBalance(wallet.publicKey)) === 300, 90_000);
     await sleep(5000);
     const answers = [await reverseTap(merchant, tap), await reverseTap(merchant, unsentTap)];
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const balance = await cluster.getBalance(wallet.publicKey);
     return [balance === 1000 && answers.every(isReversalDone), { answers: answers.map(describeAnswer), balance }];
   },

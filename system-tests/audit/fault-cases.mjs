@@ -8,17 +8,17 @@ const sumUsableFunds = ({ spendable, account = 0n }) => Number(spendable + accou
 
 /** Cases that stop no node, and so run concurrently. */
 export const CONCURRENT_CASES = {
-  async "A1 replay, then reversal"() {
+  async "replay, then reversal"() {
     const [wallet, merchant] = await createParties(5000);
     const { tap } = await payMerchant(wallet, merchant, 4000);
     const replay = { ...tap, payment_id: `1-${generateHex(16)}` };
     const answers = [await submitTap(merchant, replay), await reverseTap(merchant, replay)];
     answers.push(await cluster.callApi(0, merchant.terminalApiKey, "/v1/reversals", { payment: tap.payment }));
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const balance = await cluster.getBalance(merchant.account);
     return [balance === 4000 && answers[2].body.error.retryable, { answers: answers.map(describeAnswer), balance }];
   },
-  async "A1 replay with an invalid signature, at another terminal, at another merchant"() {
+  async "replay with an invalid signature, at another terminal, at another merchant"() {
     const [[wallet, merchant], otherMerchant] = await Promise.all([createParties(5000), cluster.createMerchant()]);
     const { tap } = await payMerchant(wallet, merchant, 4000);
     const payment = cluster.decodePayment(tap.payment);
@@ -29,11 +29,11 @@ export const CONCURRENT_CASES = {
       await reverseTap({ terminalApiKey: api_key }, { ...tap, payment_id: tap.payment_id.replace("1-", "2-") }),
       await reverseTap(otherMerchant, tap),
     ];
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const balance = await cluster.getBalance(merchant.account);
     return [balance === 4000 && answers.every(isReversalDone), { answers: answers.map(describeAnswer), balance }];
   },
-  async "A1 unusable bytes end their reversal"() {
+  async "unusable bytes end their reversal"() {
     const [wallet, merchant] = await createParties(5000);
     const tap = await cluster.signTap(wallet, merchant, 10);
     const payment = cluster.decodePayment(tap.payment);
@@ -51,59 +51,59 @@ export const CONCURRENT_CASES = {
     const answers = await Promise.all(Object.values(variants).map((bytes) => reverseTap(merchant, { ...tap, payment: bytes })));
     return [answers.every(isReversalDone), Object.keys(variants).map((name, index) => `${name} ${describeAnswer(answers[index])}`)];
   },
-  async "A7 reversal with an invalid signature, then the valid bytes at another group"() {
+  async "reversal with an invalid signature, then the valid bytes at another group"() {
     const [wallet, merchant] = await createParties(5000);
     const tap = await cluster.signTap(wallet, merchant, 700);
     const payment = cluster.decodePayment(tap.payment);
     const invalidBytes = cluster.encodePayment({ ...payment, signedSpend: { ...payment.signedSpend, signature: "00".repeat(64) } });
     const answers = [await reverseTap(merchant, { ...tap, payment: invalidBytes }), await submitTap(merchant, tap, 3)];
-    await sleep(4000);
+    await cluster.awaitBatches(4);
     const balance = await cluster.getBalance(merchant.account);
     return [balance === (answers[1].status === 200 ? 700 : 0), { answers: answers.map(describeAnswer), balance }];
   },
-  async "A7 reversal with an invalid lock proof, then the valid bytes at another group"() {
+  async "reversal with an invalid lock proof, then the valid bytes at another group"() {
     const [wallet, merchant] = await createParties(5000);
     const tap = await cluster.signTap(wallet, merchant, 700);
     const payment = cluster.decodePayment(tap.payment);
     payment.locks[0].proof.signedHeader.signature = "00".repeat(64);
     const answers = [await reverseTap(merchant, { ...tap, payment: cluster.encodePayment(payment) }), await submitTap(merchant, tap, 3)];
-    await sleep(4000);
+    await cluster.awaitBatches(4);
     const balance = await cluster.getBalance(merchant.account);
     return [balance === (answers[1].status === 200 ? 700 : 0), { answers: answers.map(describeAnswer), balance }];
   },
-  async "A7 submission four batches after the reversal"() {
+  async "submission four batches after the reversal"() {
     const [wallet, merchant] = await createParties(5000);
     const taps = [await cluster.signTap(wallet, merchant, 700), (await payMerchant(wallet, merchant, 300)).tap];
     await Promise.all(taps.map((tap) => reverseTap(merchant, tap)));
-    await sleep(4000);
+    await cluster.awaitBatches(4);
     const answers = await Promise.all(taps.flatMap((tap) => [1, 3].map((index) => submitTap(merchant, tap, index))));
     return [answers.every(({ status }) => status === 402), { answers: answers.map(describeAnswer), balance: await cluster.getBalance(merchant.account) }];
   },
-  async "A8 withdrawal, then refund inside the window"() {
+  async "withdrawal, then refund inside the window"() {
     const [wallet, merchant] = await createParties(300);
     const { id } = await payMerchant(wallet, merchant, 300);
     const withdrawal = await transferFunds(merchant, 300);
     const answer = describeAnswer(await refundPayment(merchant, id, 300));
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const { body } = await cluster.callApiUntilFinal(merchant.apiKey, `/v1/payments/${id}`);
     const holdings = await cluster.getHoldings(wallet.publicKey);
     return [holdings === 300, { withdrawal, answer, refundedAmount: body.refunded_amount, holdings }];
   },
-  async "A8 withdrawal, then refund and reversal after the window"() {
+  async "withdrawal, then refund and reversal after the window"() {
     const [wallet, merchant] = await createParties(300);
     const { id, tap } = await payMerchant(wallet, merchant, 300);
     await waitUntil(async () => (await transferFunds(merchant, 300)) === "applied", 30_000);
     const refund = describeAnswer(await refundPayment(merchant, id, 100));
     const { refunded_amount, owed_amount } = (await reverseTap(merchant, tap)).body;
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const holdings = [await cluster.getHoldings(wallet.publicKey)];
     await cluster.issueFunds(merchant.account, 1000);
     const withdrawal = await transferFunds(merchant, 1000);
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     holdings.push(await cluster.getHoldings(wallet.publicKey));
     return [refund === "insufficient_funds" && owed_amount === 300 && holdings.join() === "0,300", { refund, refunded_amount, owed_amount, withdrawal, holdings }];
   },
-  async "A8 reserved funds into a lock or a bond"() {
+  async "reserved funds into a lock or a bond"() {
     const [wallet, merchant] = await createParties(300);
     await payMerchant(wallet, merchant, 300);
     const terms = { owner: merchant.account, committeeId: 0, fallbackTimeMillis: BigInt(Date.now()) + cluster.network.lockLifetimeMillis };
@@ -111,18 +111,18 @@ export const CONCURRENT_CASES = {
     const bondOutcome = await submitBondOperation(merchant.key, cluster.network.committees[0].operators[0], 150);
     return [outcome === "insufficient_funds" && bondOutcome === 41, { outcome, bondOutcome }];
   },
-  async "A9 key replaced, then a tap fails"() {
+  async "key replaced, then a tap fails"() {
     const [wallet, merchant] = await createParties(1000);
     const { tap } = await payMerchant(wallet, merchant, 700);
     for (let index = 0; index < 20; index++) await registerReversalKey(merchant, generateKey().publicKey), await sleep(200);
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const laterTap = await cluster.signTap(wallet, merchant, 100);
     const answers = [await reverseTap(merchant, tap, 0, 5000), await submitTap(merchant, laterTap), await reverseTap(merchant, laterTap, 0, 5000)];
-    await sleep(3500);
+    await cluster.awaitBatches(4);
     const holdings = await cluster.getHoldings(wallet.publicKey);
     return [holdings === 1000, { answers: answers.map(describeAnswer), holdings }];
   },
-  async "A9 merchant that never registered the key"() {
+  async "merchant that never registered the key"() {
     const [wallet, key] = [await cluster.createWallet(1000), generateKey()];
     const { api_key } = await cluster.requireCommand("merchant", "api-key", "--merchant", key.publicKey, "--terminal", 1);
     const merchant = { account: key.publicKey, terminalApiKey: api_key };
@@ -132,7 +132,7 @@ export const CONCURRENT_CASES = {
     const balance = wallet.getBalance();
     return [sumUsableFunds(balance) === 1000, { answers: answers.map(describeAnswer), balance }];
   },
-  async "A11 damaged TypeScript stores"() {
+  async "damaged TypeScript stores"() {
     const [wallet, merchant] = await createParties(5000);
     const terminalDirectory = cluster.createPath("terminal");
     const openTerminal = (directory) => cluster.sdk.Terminal.open(cluster.network, directory, merchant.terminalApiKey);
@@ -169,7 +169,7 @@ export const CONCURRENT_CASES = {
     const openedNames = Object.keys(results).filter((name) => results[name].includes("opened"));
     return [openedNames.length === 0, { openedNames, storeCount: Object.keys(results).length }];
   },
-  async "A12 two openers of a TypeScript wallet"() {
+  async "two openers of a TypeScript wallet"() {
     const { directory } = await cluster.createWallet(1000);
     const openWallet = (path) => getErrorName(cluster.sdk.Wallet.open(cluster.network, path));
     symlinkSync(directory, `${directory}-link`);
@@ -182,17 +182,17 @@ export const CONCURRENT_CASES = {
     results.symbolicLink = await openWallet(`${directory}-link`);
     return [!Object.values(results).includes("opened"), results];
   },
-  async "A13 restore with gaps"() {
+  async "restore with gaps"() {
     const [wallet, merchant] = await Promise.all([cluster.createCommandWallet(10_000), cluster.createMerchant()]);
     await collectVotes(await signRange(wallet, merchant.account, 0, 100), [0, 1]);
     await collectVotes(await signRange(wallet, merchant.account, 100, 100), [2]);
     await cluster.callApiUntilFinal(merchant.terminalApiKey, "/v1/payments", await signRange(wallet, merchant.account, 5200, 50));
-    await sleep(2500);
+    await cluster.awaitBatches(3);
     const directory = cluster.createPath("restored");
     await cluster.requireCommand("wallet", "restore", "-w", directory, "--key-file", join(wallet.directory, "owner.key"));
     return synchronizeCommandWallet(directory, 9950);
   },
-  async "A14 second device, command"() {
+  async "second device, command"() {
     const [{ directory }, merchant] = await Promise.all([cluster.createCommandWallet(1000), cluster.createMerchant()]);
     cpSync(directory, `${directory}-copy`, { recursive: true });
     const answers = [];
@@ -204,7 +204,7 @@ export const CONCURRENT_CASES = {
     const [isRecovered, balance] = await synchronizeCommandWallet(`${directory}-copy`, 850);
     return [isRecovered, { answers, balance }];
   },
-  async "A14 second device, TypeScript"() {
+  async "second device, TypeScript"() {
     const [wallet, merchant] = await createParties(1000);
     await wallet.close();
     cpSync(wallet.directory, `${wallet.directory}-copy`, { recursive: true });
@@ -217,22 +217,22 @@ export const CONCURRENT_CASES = {
     const isRecovered = await waitUntil(async () => sumUsableFunds(await second.synchronize()) === 850, 30_000);
     return [isRecovered, { answer, balance: second.getBalance() }];
   },
-  async "A16 more extra votes than members"() {
+  async "more extra votes than members"() {
     const [wallet, merchant] = await createParties(1000);
     const answer = describeAnswer(await submitTap(merchant, { ...(await cluster.signTap(wallet, merchant, 10)), extra_votes: 3 }));
     return [answer === "insufficient_votes", answer];
   },
-  async "A17 release of a bond"() {
+  async "release of a bond"() {
     const [operator, treasury] = [await registerIdleOperator("bonded"), generateKey()];
     await cluster.issueFunds(treasury.publicKey, 5000);
     const outcomes = [await submitBondOperation(treasury, operator, 5000)];
-    await sleep(2500);
+    await cluster.awaitBatches(3);
     await waitUntil(async () => (outcomes[1] = await submitBondOperation(cluster.issuerKey, operator)) === 1, 20_000);
-    await sleep(2500);
+    await cluster.awaitBatches(3);
     const balances = { treasury: await cluster.getBalance(treasury.publicKey), votingKey: await cluster.getBalance(operator) };
     return [balances.treasury === 5000, { outcomes, ...balances }];
   },
-  async "A18 accented directory without a locale"() {
+  async "accented directory without a locale"() {
     const parentDirectory = cluster.createPath("locale");
     const cwd = join(parentDirectory, "café");
     mkdirSync(cwd, { recursive: true });
@@ -247,7 +247,7 @@ export const CONCURRENT_CASES = {
     }
     return [!results.includes("misplaced"), { results, directories: readdirSync(parentDirectory) }];
   },
-  async "A19 one invoice twice"() {
+  async "one invoice twice"() {
     const [{ directory }, merchant] = await Promise.all([cluster.createCommandWallet(1000), cluster.createMerchant()]);
     const tap = await signWithCommand(directory, merchant, 100);
     await cluster.callApiUntilFinal(merchant.terminalApiKey, "/v1/payments", tap);
@@ -255,11 +255,11 @@ export const CONCURRENT_CASES = {
     await cluster.requireCommand("wallet", "sync", "-w", directory);
     const secondTap = await signWithCommand(directory, merchant, 100, tap.payment_id);
     const answer = secondTap.error?.code ?? describeAnswer(await submitTap(merchant, secondTap));
-    await sleep(2500);
+    await cluster.awaitBatches(3);
     const balance = await cluster.getBalance(merchant.account);
     return [balance === 100, { answer, balance }];
   },
-  async "A19 one payment ID from two wallets in one group"() {
+  async "one payment ID from two wallets in one group"() {
     const [wallet, merchant] = await createParties(1000);
     const otherWallet = await cluster.createCommandWallet(1000);
     const tap = await cluster.signTap(wallet, merchant, 100);
@@ -267,7 +267,7 @@ export const CONCURRENT_CASES = {
     const answers = [await submitTap(merchant, tap)];
     await sleep(1000);
     for (const index of [0, 1, 2]) answers.push(await submitTap(merchant, secondTap, index));
-    await sleep(2500);
+    await cluster.awaitBatches(3);
     const balance = await cluster.getBalance(merchant.account);
     return [balance === 100, { answers: answers.map(describeAnswer), balance }];
   },
@@ -275,7 +275,7 @@ export const CONCURRENT_CASES = {
 
 const THREE_OPERATORS = ["operator-0-0", "operator-1-0", "operator-2-0"];
 export const SEQUENTIAL_CASES = {
-  async "A7 reversal of a payment in flight"() {
+  async "reversal of a payment in flight"() {
     const [wallet, merchant] = await createParties(1000);
     const tap = await cluster.signTap(wallet, merchant, 700);
     const pause = cluster.pauseNodes(THREE_OPERATORS, 900);
@@ -283,7 +283,7 @@ export const SEQUENTIAL_CASES = {
     await pause;
     return [answers[0].status !== 200, answers.map(describeAnswer)];
   },
-  async "A7 submission after a reversal and a crash of every node"() {
+  async "submission after a reversal and a crash of every node"() {
     const [wallet, merchant] = await createParties(1000);
     const taps = [await cluster.signTap(wallet, merchant, 700), (await payMerchant(wallet, merchant, 300)).tap];
     await Promise.all(taps.map((tap) => reverseTap(merchant, tap)));
@@ -292,7 +292,7 @@ export const SEQUENTIAL_CASES = {
     const answers = await Promise.all(taps.flatMap((tap) => [0, 3].map((index) => submitTap(merchant, tap, index))));
     return [answers.every(({ status }) => status !== 200), answers.map(describeAnswer)];
   },
-  async "A15 gateway disks replaced while three operators are down"() {
+  async "gateway disks replaced while three operators are down"() {
     const [wallet, merchant] = await createParties(1000);
     const tap = await cluster.signTap(wallet, merchant, 700);
     await cluster.killNodes(THREE_OPERATORS);
@@ -306,7 +306,7 @@ export const SEQUENTIAL_CASES = {
     const returnedAmount = await cluster.getBalance(wallet.publicKey);
     return [returnedAmount === 700, { answers: answers.map(describeAnswer), returnedAmount }];
   },
-  async "A15 all disks of the group lost, and the wallet completes the tap"() {
+  async "all disks of the group lost, and the wallet completes the tap"() {
     const [wallet, merchant] = await createParties(1000);
     const tap = await cluster.signTap(wallet, merchant, 700);
     await cluster.killNodes(THREE_OPERATORS);
@@ -317,11 +317,11 @@ export const SEQUENTIAL_CASES = {
     const isReturned = await waitUntil(async () => (await wallet.synchronize()).account === 700n, 25_000);
     return [isReturned, wallet.getBalance()];
   },
-  async "A9 command pays while the ledger is down and its terminal times out"() {
+  async "command pays while the ledger is down and its terminal times out"() {
     const [{ directory }, merchant] = await Promise.all([cluster.createCommandWallet(1000), cluster.createMerchant()]);
     const apiKeyFile = cluster.createPath("api-key");
     writeFileSync(apiKeyFile, merchant.terminalApiKey, { mode: 0o600 });
-    await sleep(2500);
+    await cluster.awaitBatches(3);
     await cluster.killNodes([...listNodes("ledger"), ...THREE_OPERATORS]);
     const { json } = await cluster.runCommand("wallet", "pay", "-w", directory, "--amount", 700, "--api-key-file", apiKeyFile, "--timeout-ms", 1000);
     await cluster.startStoppedNodes();
@@ -330,7 +330,7 @@ export const SEQUENTIAL_CASES = {
     const [isRecovered, balance] = await synchronizeCommandWallet(directory, 999);
     return [isRecovered, { answer: json.error?.code, balance }];
   },
-  async "A16 committee of one operator without a node"() {
+  async "committee of one operator without a node"() {
     await registerIdleOperator("idle");
     const { json } = await cluster.runCommand("committee", "register", 5, "--operators", "idle", "--threshold", 1);
     const wallets = await Promise.all(Array.from({ length: 12 }, () => cluster.createWallet(10)));

@@ -120,8 +120,11 @@ const CORRUPTIONS = {
   merchant_balance: (events) => findEvent(events, "withdrawal", ({ outcome }) => outcome === "applied").amount++,
   report_reconciles: (events) => (findMerchant(events).reports[0] = findMerchant(events).reports[0].replace(/\n"?payment.*/, "")),
   shopper_holdings: (events) => findEvent(events, "snapshot").shoppers[0].holdings--,
-  only_overlap_waits: (events) =>
-    findEvent(events, "snapshot").shoppers[0].balance.waitingRanges.push({ range: { lockId: "00", offset: 0, amount: 1 } }),
+  only_overlap_waits: (events) => {
+    const [shopper] = findEvent(events, "snapshot").shoppers;
+    shopper.isCopied = true;
+    shopper.balance.waitingRanges.push({ range: { lockId: "00", offset: 0, amount: 1 } });
+  },
   every_coin_shown: (events) => findEvent(events, "snapshot").shoppers[0].balance.unsettled++,
   shopper_can_use_funds: (events) => findEvent(events, "snapshot").shoppers[0].balance.spendable--,
 };

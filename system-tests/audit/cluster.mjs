@@ -1,4 +1,5 @@
-// A local cluster and its public interfaces: the command, the HTTP API and the TypeScript SDK of one checkout.
+// A local cluster and its public interfaces: the command, the HTTP API and the TypeScript SDK of this checkout.
+// Both must be built. SIGNONCE_AUDIT_SDK names another SDK directory, and SIGNONCE_AUDIT_DIRECTORY an empty work directory.
 import { execFile } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
@@ -8,7 +9,8 @@ import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 export { sleep };
-export const checkoutDirectory = resolve(import.meta.dirname, "../../..");
+export const checkoutDirectory = resolve(import.meta.dirname, "../..");
+const sdkDirectory = resolve(process.env.SIGNONCE_AUDIT_SDK ?? join(checkoutDirectory, "sdk/typescript"));
 export const generateHex = (byteCount) => randomBytes(byteCount).toString("hex");
 export const sumBy = (items, getValue) => items.reduce((sum, item) => sum + Number(getValue(item)), 0);
 export const formatJson = (value) => JSON.stringify(value, (_, field) => (typeof field === "bigint" ? Number(field) : field));
@@ -35,10 +37,10 @@ export class Cluster {
   onExchange = () => {};
   #pathCount = 0;
 
-  constructor(productDirectory, sdkDirectory) {
-    this.launcher = join(productDirectory, "signonce");
+  constructor() {
+    this.launcher = join(checkoutDirectory, "signonce");
     this.sdkDirectory = sdkDirectory;
-    this.workDirectory = mkdtempSync(join(tmpdir(), "signonce-audit-"));
+    this.workDirectory = process.env.SIGNONCE_AUDIT_DIRECTORY ?? mkdtempSync(join(tmpdir(), "signonce-audit-"));
     this.directory = join(this.workDirectory, "cluster");
     this.networkFile = join(this.directory, "network.json");
     this.environment = { ...process.env, SIGNONCE_CLUSTER: this.directory, SIGNONCE_SKIP_BUILD: "1" };
@@ -80,6 +82,12 @@ export class Cluster {
     const { exitCode, stdout, stderr, json } = await this.runCommand(...argumentList);
     if (exitCode !== 0) throw new Error(`signonce ${argumentList.join(" ")} exited with ${exitCode}: ${stdout} ${stderr}`);
     return json;
+  }
+
+  async awaitBatches(batchCount) {
+    const endMillis = (await this.ledger.getTimeMillis()) + BigInt(batchCount) * this.network.batchIntervalMillis;
+    const isSealed = await waitUntil(async () => (await this.ledger.getTimeMillis()) >= endMillis, 120_000);
+    if (!isSealed) throw new Error(`the ledger did not seal batchCount=${batchCount} batches within 120 s`);
   }
 
   async pauseNodes(nodes, durationMillis) {

@@ -1,13 +1,12 @@
-// The cluster that the arguments of known-faults.mjs select, and the steps that its cases share.
+// The cluster of known-faults.mjs, and the steps that its cases share.
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 import { Cluster, formatJson, formatPaymentId, generateHex, isReversalDone, waitUntil } from "./cluster.mjs";
 
-export const [suiteName, productDirectory, sdkDirectory, casePattern = ""] = process.argv.slice(2);
-export const cluster = new Cluster(resolve(productDirectory), resolve(sdkDirectory));
+export const [suiteName, casePattern = ""] = process.argv.slice(2);
+export const cluster = new Cluster();
 export const [codec, crypto] = await Promise.all(["codec", "crypto"].map(cluster.importSdk));
-export const isFirstRelease = (await cluster.runCommand("bond", "post", "--help")).stdout.includes("bond post") === false;
 export const transport = new (await cluster.importSdk("index")).TlsTransport();
 export const describeAnswer = ({ status, body }) => body.error?.code ?? body.status ?? status;
 export const listNodes = (prefix) => cluster.nodes.map(({ name }) => name).filter((name) => name.startsWith(prefix));
@@ -33,7 +32,7 @@ export const generateKey = () => new cluster.sdk.SigningKey(generateHex(32));
 export async function reverseTap(merchant, { payment, payment_id }, gatewayIndex = 0, timeoutMillis = 15_000) {
   let response;
   await waitUntil(async () => {
-    response = await cluster.callApi(gatewayIndex, merchant.terminalApiKey, "/v1/reversals", isFirstRelease ? { payment } : { payment, payment_id });
+    response = await cluster.callApi(gatewayIndex, merchant.terminalApiKey, "/v1/reversals", { payment, payment_id });
     return isReversalDone(response);
   }, timeoutMillis);
   return response;
@@ -93,7 +92,7 @@ export async function submitToLedger(endpoint, methodId, submission) {
 export const submitCertificate = (bundle) =>
   submitToLedger(cluster.network.getOwnerPartition(bundle.spends[0].spend), 300, codec.encode(cluster.sdk.bundleCodec, bundle));
 
-/** Posts `amount`, or releases the bond if it is undefined. The first release has no command for either. */
+/** Posts `amount`, or releases the bond if it is undefined. */
 export function submitBondOperation(key, operator, amount) {
   const encodeKey = (publicKey) => codec.encode(crypto.keyCodec, publicKey);
   const fields = amount ? [Buffer.of(7), encodeKey(operator), codec.encode(codec.varint, BigInt(amount))] : [Buffer.of(8), encodeKey(operator)];
