@@ -27,10 +27,11 @@ class DocumentationLinksTest {
 
     /** {@code root} is a checkout or an extracted release archive. */
     static List<Path> findPages(Path root) throws IOException {
-        try (Stream<Path> files = Stream.concat(
-                Files.list(root),
-                Stream.concat(Files.walk(root.resolve("docs")), Files.list(root.resolve("journal"))))) {
-            return files.filter(file -> file.toString().endsWith(".md"))
+        try (Stream<Path> topLevel = Files.list(root);
+                Stream<Path> docs = Files.walk(root.resolve("docs"));
+                Stream<Path> journal = Files.list(root.resolve("journal"))) {
+            return Stream.concat(topLevel, Stream.concat(docs, journal))
+                    .filter(file -> file.toString().endsWith(".md"))
                     .sorted()
                     .toList();
         }
