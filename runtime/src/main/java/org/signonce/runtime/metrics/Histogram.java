@@ -13,9 +13,10 @@ public final class Histogram {
     private final AtomicLongArray bucketCounts;
     private final DoubleAdder sum = new DoubleAdder();
 
-    /** {@code upperBounds} are inclusive and ascending, and end with infinity. */
-    Histogram(double[] upperBounds) {
-        this.upperBounds = upperBounds;
+    /** {@code finiteBounds} are the inclusive upper bounds of the buckets, in ascending order. */
+    Histogram(double[] finiteBounds) {
+        this.upperBounds = Arrays.copyOf(finiteBounds, finiteBounds.length + 1);
+        upperBounds[finiteBounds.length] = Double.POSITIVE_INFINITY;
         this.bucketCounts = new AtomicLongArray(upperBounds.length);
     }
 

@@ -29,27 +29,10 @@ import java.util.function.DoubleSupplier;
  */
 public final class Metrics {
     private static final double[] SECONDS_BOUNDS = {
-        0.0001,
-        0.00025,
-        0.0005,
-        0.001,
-        0.0025,
-        0.005,
-        0.01,
-        0.025,
-        0.05,
-        0.1,
-        0.2,
-        0.3,
-        0.5,
-        1,
-        2.5,
-        5,
-        30,
-        Double.POSITIVE_INFINITY
+        0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2.5, 5, 30
     };
     private static final double[] SIZE_BOUNDS = {
-        1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096, 16_384, 65_536, 262_144, 1_048_576, Double.POSITIVE_INFINITY
+        1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096, 16_384, 65_536, 262_144, 1_048_576
     };
 
     private record Family<T>(String name, String help, Map<Labels, T> seriesByLabels) {}
