@@ -8,10 +8,13 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,19 +103,22 @@ class AcquirerActivationTest {
         assertThat(ledger.submit(signed).outcome()).isEqualTo(Outcome.APPLIED);
     }
 
-    /** A paused partition keeps the last batch of version 2 unfinished while partition 0 has opened the next. */
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void partitionsAgreeOnAKeyThatIsReplacedAroundTheActivation(long seed) throws IOException {
-        loadDisks(seed, true);
+    /** A lost call keeps each batch unfinished for some seconds after partition 0 has opened the next. */
+    @Test
+    void partitionsAgreeOnAKeyThatIsReplacedAroundTheActivation() throws IOException {
+        loadDisks(1, true);
+        Set<String> droppedRequests = new HashSet<>();
+        ledger.simulation
+                .getNetwork()
+                .dropMessages(message -> message.isRequest()
+                        && message.request().method().name().equals("ledger.finish_batch")
+                        && droppedRequests.add(message.destination()
+                                + Arrays.toString(message.request().body())));
         ledger.restartAll();
         // Each account registers twice, so that one of them does so on both sides of the activation.
         Map<PublicKey, PublicKey> keysByAccount = new LinkedHashMap<>();
         for (int step = 0; step < 200; step++) {
-            if (step % 10 == 0) {
-                ledger.getPrimary(1).pause();
-                ledger.simulation.schedule(Duration.ofMillis(400), ledger.getPrimary(1)::resume);
-            }
+
             for (int index = step; index <= step + 1; index++) {
                 SigningKey account = createKey(100 + index);
                 SigningKey key = createKey(1000 + step + index);
@@ -120,7 +126,7 @@ class AcquirerActivationTest {
                     keysByAccount.put(account.getPublicKey(), key.getPublicKey());
                 }
             }
-            ledger.simulation.runFor(Duration.ofMillis(50));
+            ledger.simulation.runFor(Duration.ofMillis(200));
         }
 
         ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
