@@ -124,7 +124,12 @@ class ShardOperationsTest {
     @Test
     @Order(4)
     void movesShardsToAnAddedNodeAndDrainsItAgain() throws Exception {
-        CLUSTER.runCommand("node", "add").requireSuccess();
+        Thread interrupted = Thread.ofPlatform().start(() -> CLUSTER.runCommand("node", "add"));
+        admin.waitForStatus(
+                "the new node", status -> status.findNode("operator-0-4").isPresent());
+        interrupted.interrupt();
+        interrupted.join();
+        assertThat(CLUSTER.runCommand("node", "add").requireSuccess().stdout()).contains("Added operator-0-4");
         admin.waitForStatus(
                 "rebalancing",
                 status -> status.findNode("operator-0-4")

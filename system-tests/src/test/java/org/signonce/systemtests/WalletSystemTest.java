@@ -341,6 +341,8 @@ class WalletSystemTest {
         Terminal terminal = CLUSTER.openTerminal(CLUSTER.createMerchant().getPublicKey());
         Wallet offline = CLUSTER.createFundedWallet(100_000);
         Wallet running = CLUSTER.createFundedWallet(100_000);
+        Path partlyMoved = createWalletDirectory();
+        runWalletCommand("fund", partlyMoved, "--issue", "--amount", 1_000);
         assertThat(CLUSTER.runCommand("committee", "retire", 0).exitCode()).isEqualTo(ExitCode.USAGE);
         CLUSTER.runCommand(
                         "committee",
@@ -359,6 +361,12 @@ class WalletSystemTest {
         });
         assertThat(payAccepted(offline, terminal, 10).committeeId()).isZero();
         assertThat(payAccepted(running, terminal, 10).committeeId()).isEqualTo(1);
+
+        assertThat(getSpendable(runWalletCommand("sync", partlyMoved))).isEqualTo(500);
+        ClusterExtension.waitUntil(
+                "half has moved", () -> getSpendable(runWalletCommand("balance", partlyMoved)) == 1_000);
+        assertThat(getSpendable(runWalletCommand("pay", partlyMoved, "--amount", 900, "--timeout-ms", 20_000)))
+                .isEqualTo(100);
     }
 
     private static Path createWalletDirectory() throws Exception {

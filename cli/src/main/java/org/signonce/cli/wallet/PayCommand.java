@@ -92,7 +92,7 @@ final class PayCommand extends WalletSubcommand {
             if (wallet.getBalance().spendable() < price.amount) {
                 wallet.refresh();
             }
-            Payment payment = wallet.pay(tap.getInvoice());
+            Payment payment = signWithMergedFunds(wallet, () -> wallet.pay(tap.getInvoice()));
             long startNanos = System.nanoTime();
             TapResult result = terminal.submit(tap, payment, Duration.ofMillis(timeoutMillis));
             long latencyMillis =

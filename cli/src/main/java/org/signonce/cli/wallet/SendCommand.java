@@ -50,14 +50,13 @@ final class SendCommand extends WalletSubcommand {
         }
         try (Wallet wallet = openWallet()) {
             if (requestId != null) {
-                printTransfer(wallet.send(recipient, amount, requestId), false);
+                sendTransfer(wallet, recipient, requestId, false);
             } else {
                 RetryRecord.runOnce(
                         directory,
                         List.of("send", recipient, amount),
                         output,
-                        retry -> printTransfer(
-                                wallet.send(recipient, amount, "send-" + retry.getNonce()), retry.isResumed()));
+                        retry -> sendTransfer(wallet, recipient, "send-" + retry.getNonce(), retry.isResumed()));
             }
         }
     }
@@ -76,7 +75,8 @@ final class SendCommand extends WalletSubcommand {
         }
     }
 
-    private void printTransfer(Transfer transfer, boolean isResumed) {
+    private void sendTransfer(Wallet wallet, PublicKey recipient, String sendId, boolean isResumed) {
+        Transfer transfer = signWithMergedFunds(wallet, () -> wallet.send(recipient, amount, sendId));
         Hash spendId = transfer.spend().id();
         if (!transfer.isAccepted()) {
             throw new CommandException(

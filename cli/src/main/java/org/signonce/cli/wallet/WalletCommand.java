@@ -108,9 +108,10 @@ public final class WalletCommand {
         @Override
         void execute() {
             try (Wallet wallet = openWallet()) {
-                while (wallet.synchronize().pending() > 0 && waiting) {
-                    output.printProgress("Waiting for the ledger to confirm the pending funds");
-                    wallet.awaitPendingFunds(getConfirmationTimeout());
+                if (waiting) {
+                    finishMaintenance(wallet);
+                } else {
+                    wallet.synchronize();
                 }
                 printBalance(wallet.getBalance());
             }

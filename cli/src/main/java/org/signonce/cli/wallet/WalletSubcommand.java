@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
@@ -16,6 +17,7 @@ import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WaitingRange;
 import org.signonce.client.wallet.WalletConfig;
+import org.signonce.client.wallet.WalletException;
 import org.signonce.cluster.Deployment;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.codec.DecodeException;
@@ -115,6 +117,27 @@ abstract class WalletSubcommand implements Callable<Integer> {
     /** Returns a timeout that covers the confirmation of a batch several times. */
     Duration getConfirmationTimeout() {
         return Duration.ofMillis(3 * readNetwork().parameters().getSettlementMarginMillis() + 30_000);
+    }
+
+    /** Runs maintenance after each confirmation until no funds are pending. */
+    void finishMaintenance(Wallet wallet) {
+        while (wallet.synchronize().pending() > 0) {
+            output.printProgress("Waiting for the ledger to confirm the pending funds");
+            wallet.awaitPendingFunds(getConfirmationTimeout());
+        }
+    }
+
+    /** Calls {@code signer}, and once more after maintenance if the funds are in too many locks or partly moved. */
+    <T> T signWithMergedFunds(Wallet wallet, Supplier<T> signer) {
+        try {
+            return signer.get();
+        } catch (WalletException exception) {
+            if (exception.getCode() != WalletException.Code.FRAGMENTED_FUNDS) {
+                throw exception;
+            }
+            finishMaintenance(wallet);
+            return signer.get();
+        }
     }
 
     void printPayment(Payment payment) {
