@@ -147,8 +147,12 @@ final class GatewayFixture {
 
     /** {@code configOverrides} has the keys of a configuration file. Gateways 0 to 2 form the first group. */
     GatewayFixture(long seed, Map<String, Object> configOverrides, int groupCount) {
+        this(seed, configOverrides, groupCount, new TestNetwork(seed));
+    }
+
+    GatewayFixture(long seed, Map<String, Object> configOverrides, int groupCount, TestNetwork keys) {
         gateways = new GatewayNode[3 * groupCount];
-        keys = new TestNetwork(seed);
+        this.keys = keys;
         simulation = new Simulation(seed, keys.networkId);
         config = Json.applyOverrides(
                 "test", GatewayConfig.DEFAULTS, Json.getMapper().valueToTree(configOverrides), GatewayConfig.class);

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 
 /**
@@ -28,12 +28,20 @@ public final class HedgingExperiment {
 
     private HedgingExperiment() {}
 
+    /** {@code arguments} are k, n, and optionally {@code ask-all}. */
     public static void main(String[] arguments) {
+        int threshold = Integer.parseInt(arguments[0]);
+        int size = Integer.parseInt(arguments[1]);
+        boolean askAll = List.of(arguments).contains("ask-all");
         Map<String, Consumer<List<ScriptedGuarantor>>> faults = new LinkedHashMap<>();
         faults.put("healthy", _ -> {});
         faults.put("one slow by 150 ms", busiest -> busiest.getFirst().delay = Duration.ofMillis(150));
-        for (Behavior behavior : EnumSet.complementOf(EnumSet.of(Behavior.HONEST))) {
-            faults.put("two " + behavior, busiest -> busiest.subList(0, 2).forEach(g -> g.behavior = behavior));
+        for (Behavior behavior : List.of(Behavior.SILENT, Behavior.FALSE_REFUSALS)) {
+            faults.put("n-k " + behavior, guarantors -> {
+                List<ScriptedGuarantor> shuffled = new ArrayList<>(guarantors);
+                Collections.shuffle(shuffled, new SplittableRandom(1));
+                shuffled.subList(threshold, size).forEach(guarantor -> guarantor.behavior = behavior);
+            });
         }
         faults.put(
                 "one stalls in 4%",
@@ -42,18 +50,25 @@ public final class HedgingExperiment {
                     busiest.getFirst().randomDelay = () -> Duration.ofMillis(random.nextInt(25) == 0 ? 400 : 3);
                 });
         faults.put("three sites", HedgingExperiment::spreadOverSites);
-        faults.forEach((name, fault) -> {
-            System.out.printf("%-22s all:   %s%n", name, runScenario(true, fault));
-            System.out.printf("%-22s hedge: %s%n", name, runScenario(false, fault));
+        faults.put("saturated", guarantors -> {
+            RandomGenerator random = new SplittableRandom(1);
+            guarantors.forEach(guarantor -> guarantor.randomDelay =
+                    () -> Duration.ofNanos((long) (1e6 * (30 + 25 * random.nextExponential()))));
         });
+        faults.entrySet().parallelStream()
+                .map(fault -> "%-20s %s"
+                        .formatted(
+                                fault.getKey(),
+                                runScenario(new TestNetwork(1, threshold, size), askAll, fault.getValue())))
+                .forEachOrdered(System.out::println);
     }
 
     private static void spreadOverSites(List<ScriptedGuarantor> guarantors) {
         RandomGenerator random = new SplittableRandom(1);
-        int[] roundTripsMillis = {30, 0, 10, 0, 10};
+        int[] roundTripsMillis = {10, 0, 30};
         for (int index = 0; index < guarantors.size(); index++) {
             ScriptedGuarantor guarantor = guarantors.get(index);
-            guarantor.delay = Duration.ofMillis(roundTripsMillis[index]);
+            guarantor.delay = Duration.ofMillis(roundTripsMillis[index % 3]);
             guarantor.randomDelay = () -> {
                 if (random.nextInt(500) == 0) {
                     guarantor.stall(Duration.ofMillis(80));
@@ -63,8 +78,8 @@ public final class HedgingExperiment {
         }
     }
 
-    private static String runScenario(boolean askAll, Consumer<List<ScriptedGuarantor>> fault) {
-        GatewayFixture fixture = new GatewayFixture(1, Map.of("ask_all_guarantors", askAll));
+    private static String runScenario(TestNetwork keys, boolean askAll, Consumer<List<ScriptedGuarantor>> fault) {
+        GatewayFixture fixture = new GatewayFixture(1, Map.of("ask_all_guarantors", askAll), 1, keys);
         RandomGenerator random = fixture.simulation.getRandom();
         for (ScriptedGuarantor guarantor : fixture.guarantors) {
             guarantor.randomDelay = () -> Duration.ofNanos(
@@ -91,12 +106,16 @@ public final class HedgingExperiment {
         fixture.runBatches(1);
         Collections.sort(latenciesMillis);
         int acceptedCount = latenciesMillis.size();
-        return "accepted %d, votes per payment %.2f, p50 %d, p99 %d, p99.9 %d ms"
+        return "accepted %d, votes per payment %.2f, p50 %d, p99 %d, p99.9 %d ms, hedged rounds %d"
                 .formatted(
                         acceptedCount,
                         (double) fixture.countRequestedVotes() / PAYMENT_COUNT,
                         latenciesMillis.get(acceptedCount / 2),
                         latenciesMillis.get(acceptedCount * 99 / 100),
-                        latenciesMillis.get(acceptedCount * 999 / 1000));
+                        latenciesMillis.get(acceptedCount * 999 / 1000),
+                        fixture.metricsByGateway
+                                .get(0)
+                                .getCounter("signonce_receiver_hedged_rounds_total", "")
+                                .getValue());
     }
 }

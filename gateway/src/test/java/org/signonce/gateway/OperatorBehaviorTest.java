@@ -20,6 +20,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -115,6 +116,38 @@ class OperatorBehaviorTest {
         measureLatencies(fixture, payer, 50);
 
         assertThat(standby.requestedCount).isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "HONEST", mode = EnumSource.Mode.EXCLUDE)
+    void wideCommitteeIsAskedOnlyForTheShortfall(Behavior behavior) {
+        GatewayFixture fixture = new GatewayFixture(3, Map.of(), 1, new TestNetwork(3, 18, 30));
+        Payer payer = fixture.createPayer();
+        measureLatencies(fixture, payer, 5);
+        fixture.guarantors.forEach(guarantor -> guarantor.requestedCount = 0);
+        measureLatencies(fixture, payer, 1);
+        assertThat(fixture.countRequestedVotes()).isEqualTo(19);
+
+        fixture.guarantors.stream()
+                .filter(guarantor -> guarantor.requestedCount > 0)
+                .limit(3)
+                .forEach(guarantor -> guarantor.behavior = behavior);
+        measureLatencies(fixture, payer, 1);
+
+        assertThat(fixture.countRequestedVotes()).isEqualTo(19 + 21);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "HONEST", mode = EnumSource.Mode.EXCLUDE)
+    void twelveOfThirtyOperatorsFailAtOnceWithoutAFailedPayment(Behavior behavior) {
+        GatewayFixture fixture = new GatewayFixture(3, Map.of(), 1, new TestNetwork(3, 18, 30));
+        Payer payer = fixture.createPayer();
+        measureLatencies(fixture, payer, 5);
+
+        fixture.setBehavior(behavior, 0, 2, 5, 7, 10, 12, 15, 17, 20, 22, 25, 27);
+
+        assertThat(Arrays.stream(measureLatencies(fixture, payer, 30)).filter(latency -> latency > 20))
+                .hasSizeLessThanOrEqualTo(3);
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.signonce.protocol;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -36,6 +37,15 @@ public record Committee(int id, List<PublicKey> operators, int threshold) implem
 
     public int size() {
         return operators.size();
+    }
+
+    public MemberSet getMembers() {
+        return MemberSet.ofAll(size());
+    }
+
+    /** Returns the members whose key satisfies {@code predicate}. */
+    public MemberSet findMembers(Predicate<PublicKey> predicate) {
+        return getMembers().filter(member -> predicate.test(operators.get(member)));
     }
 
     /** Returns 2k - n: the number of operators that must equivocate for two conflicting certificates to exist. */

@@ -121,10 +121,6 @@ public final class VoteTree {
         return root.hash;
     }
 
-    public boolean hasLeaves(List<Hash> expectedIds) {
-        return spendIds.size() == expectedIds.size() && spendIds.equals(expectedIds);
-    }
-
     public int getLeafCount() {
         return spendIds.size();
     }

@@ -1,16 +1,16 @@
 package org.signonce.gateway.settlement;
 
-import java.util.BitSet;
+import org.signonce.protocol.MemberSet;
 
 /**
  * Why a reversal needs another round. Reversals with equal obstacles wait for the same event, so one can probe for all.
  *
  * @param answeredMembers the committee indexes of the operators that voted or refused for good
  */
-record Obstacle(Kind kind, BitSet answeredMembers) {
-    static final Obstacle LEDGER = new Obstacle(Kind.LEDGER, new BitSet());
-    static final Obstacle PROOFS = new Obstacle(Kind.PROOFS, new BitSet());
-    static final Obstacle PEERS = new Obstacle(Kind.PEERS, new BitSet());
+record Obstacle(Kind kind, MemberSet answeredMembers) {
+    static final Obstacle LEDGER = new Obstacle(Kind.LEDGER, MemberSet.EMPTY);
+    static final Obstacle PROOFS = new Obstacle(Kind.PROOFS, MemberSet.EMPTY);
+    static final Obstacle PEERS = new Obstacle(Kind.PEERS, MemberSet.EMPTY);
 
     /** In the order in which a round meets them. */
     enum Kind {
@@ -29,6 +29,6 @@ record Obstacle(Kind kind, BitSet answeredMembers) {
     /** Returns whether a round that ended with {@code next} shows that this obstacle may be gone. */
     boolean isPassedBy(Obstacle next) {
         return next.kind.compareTo(kind) > 0
-                || next.answeredMembers.stream().anyMatch(member -> !answeredMembers.get(member));
+                || !next.answeredMembers.subtract(answeredMembers).isEmpty();
     }
 }

@@ -100,9 +100,21 @@ public final class ByteReader {
 
     /** Reads a minimal unsigned LEB128 value below 2^63. */
     public long readVarint() {
+        long value = readUnsignedVarint();
+        if (value < 0) {
+            throw new DecodeException("varint exceeds 63 bits");
+        }
+        return value;
+    }
+
+    /** Like {@link #readVarint}, for a value of up to 64 bits. */
+    public long readUnsignedVarint() {
         long value = 0;
-        for (int shift = 0; shift < 63; shift += 7) {
+        for (int shift = 0; ; shift += 7) {
             int next = readByte();
+            if (shift == 63 && next > 1) {
+                throw new DecodeException("varint exceeds 64 bits");
+            }
             value |= (long) (next & 0x7f) << shift;
             if (next < 0x80) {
                 if (next == 0 && shift > 0) {
@@ -111,7 +123,6 @@ public final class ByteReader {
                 return value;
             }
         }
-        throw new DecodeException("varint exceeds 63 bits");
     }
 
     /** Reads a varint in {@code [0, max]}. */

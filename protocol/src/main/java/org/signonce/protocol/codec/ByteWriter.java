@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ByteWriter {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final int MAX_VARINT_BYTES = 9;
+    private static final int MAX_VARINT_BYTES = 10;
 
     private static final int MAX_REUSED_BYTES = 1 << 20;
     /** Each thread's spare writer. It is absent while in use, so an encoder may call {@link #encode} itself. */
@@ -72,9 +72,14 @@ public final class ByteWriter {
         if (value < 0) {
             throw new IllegalArgumentException("varint value must be non-negative, got " + value);
         }
+        return writeUnsignedVarint(value);
+    }
+
+    /** Like {@link #writeVarint}, for all 64 bits of {@code value}. */
+    public ByteWriter writeUnsignedVarint(long value) {
         reserve(MAX_VARINT_BYTES);
         long remaining = value;
-        while (remaining >= 0x80) {
+        while ((remaining >>> 7) != 0) {
             buffer[size++] = (byte) (remaining | 0x80);
             remaining >>>= 7;
         }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
@@ -15,7 +14,7 @@ import org.signonce.protocol.api.guarantor.RecordPage;
 import org.signonce.protocol.api.guarantor.RecordQuery;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.OperatorRecord;
-import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;
@@ -34,12 +33,14 @@ public final class GuarantorClient {
     private record ShardQuery<T>(EncodedRequest<List<T>> request, long partitionKey, int itemCount) {}
 
     private final Environment environment;
-    private final RecentTrees trees;
+    private final NetworkId networkId;
+    private final KnownLocks knownLocks;
     private final Map<PublicKey, OperatorRouter> routers = new HashMap<>();
 
     public GuarantorClient(Environment environment, NetworkDirectory directory) {
         this.environment = environment;
-        this.trees = new RecentTrees(directory.parameters().networkId());
+        this.networkId = directory.parameters().networkId();
+        this.knownLocks = new KnownLocks(environment.getRandom());
         directory.operators().forEach(this::addOperator);
     }
 
@@ -57,7 +58,7 @@ public final class GuarantorClient {
     }
 
     private void addOperator(NetworkDirectory.Operator operator) {
-        routers.computeIfAbsent(operator.key(), _ -> new OperatorRouter(environment, operator));
+        routers.computeIfAbsent(operator.key(), _ -> new OperatorRouter(environment, operator, routers.size()));
     }
 
     /** Connects to the nodes of {@code operator} and fetches its routing table, so the first payment need not. */
@@ -75,7 +76,18 @@ public final class GuarantorClient {
      */
     public void requestVotes(
             PublicKey operator, List<Payment> payments, Duration timeout, Consumer<List<VoteOutcome>> callback) {
-        startVoteCall(operator, payments, Map.of(), timeout, callback);
+        requestOutcomes(operator, VoteBatch.ofPayments(payments), timeout, callback);
+    }
+
+    /** Like the other overload, for the payments of {@code batch} at {@code indexes}. */
+    public void requestVotes(
+            PublicKey operator, VoteBatch batch, int[] indexes, Duration timeout, Consumer<VoteAnswer> callback) {
+        OperatorRouter router = routers.get(operator);
+        if (router == null) {
+            environment.execute(() -> callback.accept(VoteAnswer.ofRefusals(indexes, RefusalCode.UNAVAILABLE)));
+        } else {
+            new VoteCall(environment, networkId, knownLocks, router, batch, timeout, callback).start(indexes);
+        }
     }
 
     /**
@@ -90,16 +102,7 @@ public final class GuarantorClient {
             Collection<ReversalProof> proofs,
             Duration timeout,
             Consumer<List<VoteOutcome>> callback) {
-        Map<Hash, ReversalProof> proofsBySpendId = new HashMap<>();
-        for (ReversalProof proof : proofs) {
-            proof.spendIds().forEach(spendId -> proofsBySpendId.put(spendId, proof));
-        }
-        for (Payment payment : payments) {
-            if (!proofsBySpendId.containsKey(payment.id())) {
-                throw new IllegalArgumentException("proofs must name every payment, but omit " + payment.id());
-            }
-        }
-        startVoteCall(operator, payments, proofsBySpendId, timeout, callback);
+        requestOutcomes(operator, VoteBatch.ofReversals(payments, proofs), timeout, callback);
     }
 
     /**
@@ -134,21 +137,9 @@ public final class GuarantorClient {
                 callback);
     }
 
-    private void startVoteCall(
-            PublicKey operator,
-            List<Payment> payments,
-            Map<Hash, ReversalProof> proofsBySpendId,
-            Duration timeout,
-            Consumer<List<VoteOutcome>> callback) {
-        OperatorRouter router = routers.get(operator);
-        if (router == null) {
-            List<VoteOutcome> outcomes = IntStream.range(0, payments.size())
-                    .<VoteOutcome>mapToObj(index -> new VoteOutcome.Refused(index, RefusalCode.UNAVAILABLE, null))
-                    .toList();
-            environment.execute(() -> callback.accept(outcomes));
-        } else {
-            new VoteCall(environment, trees, router, payments, proofsBySpendId, timeout, callback).start();
-        }
+    private void requestOutcomes(
+            PublicKey operator, VoteBatch batch, Duration timeout, Consumer<List<VoteOutcome>> callback) {
+        requestVotes(operator, batch, batch.listIndexes(), timeout, answer -> callback.accept(answer.listOutcomes()));
     }
 
     private <T> void startQuery(

@@ -1,77 +1,70 @@
 package org.signonce.client.guarantor;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.random.RandomGenerator;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
-import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.runtime.Environment;
 
 /**
- * The locks for which one operator has voted, and whose proofs it therefore does not need again. It is a bounded,
- * set-associative cache of fingerprints: a miss costs a proof, and a false hit costs one round trip.
+ * The holders of each lock: the operators that have voted for it, and therefore do not need its proof again. It is a bounded,
+ * set-associative cache of fingerprints: a miss costs a proof, and a false hit costs one round trip. Each operator has one
+ * bit of a mask; beyond 64 operators some share a bit, which can only cause false hits.
  */
 final class KnownLocks {
     private static final int WAYS = 4;
     private static final int INITIAL_CAPACITY = 256;
-    /** 16 MiB. */
+    /** 48 MiB. */
     private static final int MAX_CAPACITY = 1 << 22;
-    /** An operator that asks for a proof again, such as one with a reopened shard, gets all proofs for this long. */
-    private static final long SUSPENSION_MILLIS = 10_000;
 
-    private final Environment environment;
     private final long multiplier;
     private int[] fingerprints = new int[INITIAL_CAPACITY];
+    private long[] holderMasks = new long[INITIAL_CAPACITY];
     private int insertCount;
-    private long suspendedUntilMillis = Long.MIN_VALUE;
 
-    KnownLocks(Environment environment) {
-        this.environment = environment;
-        this.multiplier = environment.getRandom().nextLong() | 1;
+    KnownLocks(RandomGenerator random) {
+        this.multiplier = random.nextLong() | 1;
     }
 
-    /** Returns the forms in which {@code payments} are sent: without proofs where all locks are known. */
-    List<Payment> omitKnownProofs(List<Payment> payments) {
-        if (environment.getMonotonicMillis() < suspendedUntilMillis) {
-            return payments;
+    /** Returns the bits of the operators that hold every lock of {@code payment}. */
+    long findHolderMask(Payment payment) {
+        long mask = -1;
+        for (Input input : payment.spend().inputs()) {
+            int slot = findSlot(input.lockId());
+            mask &= slot < 0 ? 0 : holderMasks[slot];
         }
-        List<Payment> sentPayments = new ArrayList<>(payments.size());
-        for (Payment payment : payments) {
-            boolean allKnown = true;
-            for (Input input : payment.spend().inputs()) {
-                allKnown &= contains(input.lockId());
-            }
-            sentPayments.add(allKnown ? VoteRequest.withoutProofs(payment) : payment);
-        }
-        return sentPayments;
+        return mask;
     }
 
-    void suspendOmission() {
-        suspendedUntilMillis = environment.getMonotonicMillis() + SUSPENSION_MILLIS;
-    }
-
-    void addLocks(Payment votedPayment) {
+    void addHolder(Payment votedPayment, long holderBit) {
         for (Input input : votedPayment.spend().inputs()) {
-            if (!contains(input.lockId())) {
-                growIfHalfFull();
-                int start = getBucketStart(input.lockId());
-                System.arraycopy(fingerprints, start, fingerprints, start + 1, WAYS - 1);
-                fingerprints[start] = computeFingerprint(input.lockId());
+            int slot = findSlot(input.lockId());
+            if (slot < 0) {
+                slot = insertLock(input.lockId());
             }
+            holderMasks[slot] |= holderBit;
         }
     }
 
-    private boolean contains(Hash lockId) {
+    private int findSlot(Hash lockId) {
         int start = getBucketStart(lockId);
         int fingerprint = computeFingerprint(lockId);
-        for (int index = start; index < start + WAYS; index++) {
-            if (fingerprints[index] == fingerprint) {
-                return true;
+        for (int slot = start; slot < start + WAYS; slot++) {
+            if (fingerprints[slot] == fingerprint) {
+                return slot;
             }
         }
-        return false;
+        return -1;
+    }
+
+    private int insertLock(Hash lockId) {
+        growIfHalfFull();
+        int start = getBucketStart(lockId);
+        System.arraycopy(fingerprints, start, fingerprints, start + 1, WAYS - 1);
+        System.arraycopy(holderMasks, start, holderMasks, start + 1, WAYS - 1);
+        fingerprints[start] = computeFingerprint(lockId);
+        holderMasks[start] = 0;
+        return start;
     }
 
     /** Each bucket becomes two copies of itself; the entries in the wrong copy age out. */
@@ -79,7 +72,9 @@ final class KnownLocks {
         int capacity = fingerprints.length;
         if (capacity < MAX_CAPACITY && ++insertCount > capacity / 2) {
             fingerprints = Arrays.copyOf(fingerprints, 2 * capacity);
+            holderMasks = Arrays.copyOf(holderMasks, 2 * capacity);
             System.arraycopy(fingerprints, 0, fingerprints, capacity, capacity);
+            System.arraycopy(holderMasks, 0, holderMasks, capacity, capacity);
         }
     }
 

@@ -19,9 +19,12 @@ final class OperatorRouter {
     private static final long MIN_REFRESH_INTERVAL_MILLIS = 100;
     private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
 
+    /** An operator that asks for a proof again, such as one with a reopened shard, gets all proofs for this long. */
+    private static final long OMISSION_SUSPENSION_MILLIS = 10_000;
+
     private final Environment environment;
     private final NetworkDirectory.Operator operator;
-    private final KnownLocks knownLocks;
+    private final long holderBit;
     private @Nullable RoutingTable table;
     private List<Endpoint> tableEndpoints = List.of();
     /** The seeds and the nodes of the table. */
@@ -29,13 +32,14 @@ final class OperatorRouter {
 
     private int refreshIndex;
     private long nextRefreshMillis = Long.MIN_VALUE;
+    private long omissionSuspendedUntilMillis = Long.MIN_VALUE;
 
-    OperatorRouter(Environment environment, NetworkDirectory.Operator operator) {
+    OperatorRouter(Environment environment, NetworkDirectory.Operator operator, int operatorIndex) {
         Arguments.requirePositive(
                 "seed endpoint count", operator.seedEndpoints().size());
         this.environment = environment;
         this.operator = operator;
-        this.knownLocks = new KnownLocks(environment);
+        this.holderBit = 1L << (operatorIndex % Long.SIZE);
         this.knownEndpoints = operator.seedEndpoints();
     }
 
@@ -43,8 +47,17 @@ final class OperatorRouter {
         return operator.key();
     }
 
-    KnownLocks getKnownLocks() {
-        return knownLocks;
+    /** Returns the operator's bit in {@link KnownLocks}. */
+    long getHolderBit() {
+        return holderBit;
+    }
+
+    boolean allowsProofOmission() {
+        return environment.getMonotonicMillis() >= omissionSuspendedUntilMillis;
+    }
+
+    void suspendProofOmission() {
+        omissionSuspendedUntilMillis = environment.getMonotonicMillis() + OMISSION_SUSPENSION_MILLIS;
     }
 
     long getVersion() {

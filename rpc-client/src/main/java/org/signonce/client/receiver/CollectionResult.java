@@ -1,8 +1,8 @@
 package org.signonce.client.receiver;
 
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 
@@ -34,11 +34,11 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
      * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable
      */
     record Refused<T extends CertificateRequest>(
-            T request, RefusalCode code, int finalRefusalCount, boolean isContradicted, BitSet answeredMembers)
+            T request, RefusalCode code, int finalRefusalCount, boolean isContradicted, MemberSet answeredMembers)
             implements CollectionResult<T> {
         /** Creates a refusal for which no operator was asked. */
         public Refused(T request, RefusalCode code) {
-            this(request, code, 0, false, new BitSet());
+            this(request, code, 0, false, MemberSet.EMPTY);
         }
     }
 }

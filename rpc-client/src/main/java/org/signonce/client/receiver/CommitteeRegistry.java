@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
@@ -36,6 +37,7 @@ public final class CommitteeRegistry {
     private final Map<Integer, Committee> committeesById = new TreeMap<>();
     private final Map<PublicKey, OperatorRecord> joinedOperatorsByKey = new TreeMap<>();
     private final Map<PublicKey, Evidence> evidenceByOperator = new TreeMap<>();
+    private final Map<Integer, MemberSet> convictedMembersByCommitteeId = new TreeMap<>();
     private Runnable changeListener = () -> {};
     private int partition;
     private boolean isCurrent;
@@ -89,19 +91,16 @@ public final class CommitteeRegistry {
         return List.copyOf(evidenceByOperator.keySet());
     }
 
-    /** Returns a mask with bit {@code i} set if member {@code i} of {@code committee} is convicted. */
-    public int getConvictedMask(Committee committee) {
-        int mask = 0;
-        for (int member = 0; member < committee.size() && !evidenceByOperator.isEmpty(); member++) {
-            mask |= evidenceByOperator.containsKey(committee.operators().get(member)) ? 1 << member : 0;
-        }
-        return mask;
+    public MemberSet getConvictedMembers(Committee committee) {
+        return convictedMembersByCommitteeId.computeIfAbsent(
+                committee.id(), _ -> committee.findMembers(evidenceByOperator::containsKey));
     }
 
     /** Stops counting an operator's votes if {@code evidence} is valid. */
     void addConviction(Evidence evidence) {
         if (!evidenceByOperator.containsKey(evidence.operator()) && evidence.verify()) {
             evidenceByOperator.put(evidence.operator(), evidence);
+            convictedMembersByCommitteeId.clear();
             changeListener.run();
             LOGGER.warn("operator {} equivocated; its votes no longer count", evidence.operator());
         }

@@ -4,13 +4,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.client.guarantor.VoteBatch;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Arguments;
@@ -49,7 +52,12 @@ public final class Receiver {
     private final GuarantorClient guarantors;
     private final WatchtowerClient watchtowers;
     private final VoteRound.Context roundContext;
+    private final Map<Integer, VoteRound.CommitteeState> statesByCommitteeId = new HashMap<>();
     private final int minQuorumOverlap;
+
+    /** {@code batch} holds the payments of {@code valid}. */
+    private record ValidatedRequests<T extends CertificateRequest>(
+            List<T> valid, VoteBatch batch, List<CollectionResult<T>> refused) {}
 
     private record SingleRequest(Payment payment) implements CertificateRequest {
         @Override
@@ -89,8 +97,8 @@ public final class Receiver {
         Metrics metrics = environment.getMetrics();
         this.roundContext = new VoteRound.Context(
                 environment,
+                options,
                 guarantors,
-                new OperatorSelector(environment, options),
                 registry,
                 new VoteReporter(environment, directory, watchtowers),
                 metrics.getCounter("signonce_receiver_requested_votes_total", "Votes requested from operators."),
@@ -132,7 +140,8 @@ public final class Receiver {
         if (committee == null) {
             return Validation.ofRefusal(registry.isCurrent() ? RefusalCode.UNKNOWN_COMMITTEE : RefusalCode.UNAVAILABLE);
         }
-        int unconvictedCount = committee.size() - Integer.bitCount(registry.getConvictedMask(committee));
+        int unconvictedCount =
+                committee.size() - registry.getConvictedMembers(committee).size();
         return Validation.require(
                 committee.threshold() + extraVotes <= unconvictedCount, RefusalCode.INSUFFICIENT_VOTES);
     }
@@ -228,44 +237,57 @@ public final class Receiver {
         List<T> requests = new ArrayList<>(batch);
         Duration callTimeout = Collections.max(List.of(timeout, MIN_CALL_TIMEOUT));
         environment.offload(
-                () -> {
-                    // In key order, the spends of each shard and ledger partition are adjacent in the vote trees.
-                    requests.sort(BY_PARTITION_KEY);
-                    return validator.validatePayments(requests.stream()
-                            .map(CertificateRequest::getPayment)
-                            .toList());
-                },
-                refusals -> startRound(requests, refusals, purpose, callTimeout, listener));
+                () -> validateRequests(requests, purpose),
+                validated -> startRound(committeeId, validated, purpose, callTimeout, listener));
     }
 
-    private <T extends CertificateRequest> void startRound(
-            List<T> requests,
-            @Nullable RefusalCode[] refusals,
-            CollectionPurpose purpose,
-            Duration callTimeout,
-            Consumer<List<CollectionResult<T>>> listener) {
-        int committeeId = requests.getFirst().getPayment().spend().committeeId();
-        Committee committee = registry.findCommittee(committeeId);
+    /** Runs on a worker thread. */
+    private <T extends CertificateRequest> ValidatedRequests<T> validateRequests(
+            List<T> requests, CollectionPurpose purpose) {
+        // In key order, the spends of each shard and ledger partition are adjacent in the vote trees.
+        requests.sort(BY_PARTITION_KEY);
+        @Nullable
+        RefusalCode[] refusals = validator.validatePayments(
+                requests.stream().map(CertificateRequest::getPayment).toList());
         List<T> valid = new ArrayList<>(requests.size());
+        List<Payment> payments = new ArrayList<>(requests.size());
         List<CollectionResult<T>> refused = new ArrayList<>();
         for (int index = 0; index < refusals.length; index++) {
             T request = requests.get(index);
             RefusalCode refusal = refusals[index];
-            if (refusal == null && (committee == null || request.isAbandoned())) {
-                // A valid lock proof shows that the committee exists, even if the registry lags.
-                refusal = RefusalCode.UNAVAILABLE;
-            }
             if (refusal == null) {
                 valid.add(request);
+                payments.add(request.getPayment());
             } else {
                 refused.add(new CollectionResult.Refused<>(request, refusal));
             }
         }
-        if (committee != null && !valid.isEmpty()) {
-            new VoteRound<>(roundContext, committee, purpose, valid, callTimeout, listener).start();
+        VoteBatch batch = switch (purpose) {
+            case CollectionPurpose.Acceptance _ -> VoteBatch.ofPayments(payments);
+            case CollectionPurpose.Completion completion -> VoteBatch.ofReversals(payments, completion.proofs());
+        };
+        return new ValidatedRequests<>(valid, batch, refused);
+    }
+
+    private <T extends CertificateRequest> void startRound(
+            int committeeId,
+            ValidatedRequests<T> requests,
+            CollectionPurpose purpose,
+            Duration callTimeout,
+            Consumer<List<CollectionResult<T>>> listener) {
+        Committee committee = registry.findCommittee(committeeId);
+        if (committee == null) {
+            // A valid lock proof shows that the committee exists, even if the registry lags.
+            requests.valid.forEach(
+                    request -> requests.refused.add(new CollectionResult.Refused<>(request, RefusalCode.UNAVAILABLE)));
+        } else if (!requests.valid.isEmpty()) {
+            VoteRound.CommitteeState state = statesByCommitteeId.computeIfAbsent(
+                    committeeId, _ -> new VoteRound.CommitteeState(committee, roundContext.options()));
+            new VoteRound<>(roundContext, state, purpose, requests.valid, requests.batch, callTimeout, listener)
+                    .start();
         }
-        if (!refused.isEmpty()) {
-            listener.accept(refused);
+        if (!requests.refused.isEmpty()) {
+            listener.accept(requests.refused);
         }
     }
 

@@ -1,27 +1,48 @@
 package org.signonce.client.receiver;
 
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
 
 /**
  * Decides a request from the answers that it has so far.
  *
- * @param excludedMask the members whose votes do not count
+ * @param excluded the members whose votes do not count
  * @param isCompletion whether the purpose is a {@link CollectionPurpose.Completion}
  */
-record TallyRule(Committee committee, int excludedMask, boolean isCompletion) {
-    int getRequiredVotes(VoteTally<?> tally) {
-        return committee.threshold() + tally.request.getExtraVotes();
+record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) {
+    MemberSet getUnasked(VoteTally<?> tally) {
+        return committee.getMembers().subtract(excluded).subtract(tally.getAsked());
+    }
+
+    /**
+     * Returns how many further members to ask: the shortfall, scaled by the share of the asked members that failed or are late,
+     * since the others may fail as often.
+     */
+    int countMembersToAsk(VoteTally<?> tally) {
+        int viableCount =
+                tally.getVoters().union(tally.getAwaited()).subtract(excluded).size();
+        int shortfall = tally.requiredVotes - viableCount;
+        // After a conflict, the answers that are due may rule a quorum out. Waiting for them also puts a shard's raced
+        // payments into one further request instead of one per answer.
+        if (shortfall <= 0
+                || tally.isDecided()
+                || (tally.hasConflict && !tally.getAwaited().isEmpty())) {
+            return 0;
+        }
+        return Math.min(
+                shortfall * tally.getAsked().size() / Math.max(1, viableCount),
+                getUnasked(tally).size());
     }
 
     /** Certifies or refuses an undecided request if its answers allow it, and returns whether they did. */
     boolean tryDecide(VoteTally<?> tally) {
-        int requiredVotes = getRequiredVotes(tally);
-        if (Integer.bitCount(tally.votedMask & ~excludedMask) >= requiredVotes) {
+        int requiredVotes = tally.requiredVotes;
+        if (tally.getVoters().subtract(excluded).size() >= requiredVotes) {
             tally.certify();
-        } else if (countOthers(tally.finalRefusalMask | excludedMask) < requiredVotes && !lacksMarks(tally)) {
+        } else if (countOthers(tally.getFinalRefusers().union(excluded)) < requiredVotes && !lacksMarks(tally)) {
             tally.refuse(tally.hasConflict ? RefusalCode.CONFLICT : getFinalRefusal(tally), committee.size());
-        } else if (countOthers(tally.failedMask | excludedMask) < requiredVotes && !awaitsAnswers(tally)) {
+        } else if (countOthers(tally.getFailed().union(excluded)) < requiredVotes && !awaitsAnswers(tally)) {
             tally.refuse(RefusalCode.QUORUM_UNAVAILABLE, committee.size());
         }
         return tally.isDecided();
@@ -33,11 +54,11 @@ record TallyRule(Committee committee, int excludedMask, boolean isCompletion) {
     }
 
     private boolean awaitsAnswers(VoteTally<?> tally) {
-        return isCompletion && countOthers(tally.failedMask | tally.votedMask) > 0;
+        return isCompletion && countOthers(tally.getFailed().union(tally.getVoters())) > 0;
     }
 
-    private int countOthers(int memberMask) {
-        return committee.size() - Integer.bitCount(memberMask);
+    private int countOthers(MemberSet members) {
+        return committee.size() - members.size();
     }
 
     /** Convictions alone can rule a quorum out, without any refusal. */

@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.guarantor.GuarantorClient;
+import org.signonce.client.guarantor.VoteAnswer;
+import org.signonce.client.guarantor.VoteBatch;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.protocol.Committee;
-import org.signonce.protocol.Payment;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.api.guarantor.ReversalProof;
-import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.SignedRoot;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
@@ -20,9 +21,9 @@ import org.signonce.runtime.metrics.Counter;
 /**
  * Collects the votes for one batch of valid payments of one committee.
  *
- * <p>It asks the best-ranked quorum first, unless configured to ask everyone. The other operators are asked for a
- * payment as soon as one operator fails it (after a conflict, once all that were asked have answered), and for all undecided payments after the hedge delay. The round goes on
- * after its decisions, until every call has ended, so that late votes reach the watchtowers.
+ * <p>It asks the best-ranked quorum first, unless configured to ask everyone. When members fail a payment or outlast the hedge
+ * delay, it asks the next members for the shortfall. The round goes on after its decisions, until every call has ended, so
+ * that late votes reach the watchtowers.
  */
 final class VoteRound<T extends CertificateRequest> {
     /** Votes wait this long for the rest of their round, so that each spend is normally reported once. */
@@ -30,218 +31,271 @@ final class VoteRound<T extends CertificateRequest> {
 
     private final Context context;
     private final Committee committee;
+    private final OperatorSelector selector;
+    private final HedgeDelay hedgeDelay;
     private final CollectionPurpose purpose;
+    private final VoteBatch batch;
+    private final int[] allIndexes;
     private final List<VoteTally<T>> tallies;
     private final Duration callTimeout;
     private final Consumer<List<CollectionResult<T>>> listener;
-    /** The number of payments that each member has been asked for and has not answered. */
-    private final int[] outstandingCounts;
+    private final long startNanos;
+    private final Duration usedHedgeDelay;
+
+    /** Ended calls, which become latency samples once every payment is decided. */
+    private final List<MemberCall> endedCalls = new ArrayList<>();
 
     private Cancellable hedgeTimer = Cancellable.NONE;
     private @Nullable Cancellable reportTimer;
     private int undecidedCount;
+    private int openCallCount;
+    private boolean isHedged;
 
     /** What all rounds of one receiver share. */
     record Context(
             Environment environment,
+            ReceiverOptions options,
             GuarantorClient guarantors,
-            OperatorSelector selector,
             CommitteeRegistry registry,
             VoteReporter reporter,
             Counter requestedVotes,
             Counter invalidVotes,
             Counter hedgedRounds) {}
 
+    /** What all rounds of one committee share. */
+    record CommitteeState(Committee committee, OperatorSelector selector, HedgeDelay hedgeDelay) {
+        CommitteeState(Committee committee, ReceiverOptions options) {
+            this(
+                    committee,
+                    new OperatorSelector(committee.size()),
+                    new HedgeDelay(options.minHedgeDelayMillis(), options.maxHedgeDelayMillis()));
+        }
+    }
+
+    /** A request to one member, which each of its shards answers separately. */
+    private final class MemberCall {
+        final int member;
+        final int[] indexes;
+        final long askedNanos = context.environment.getMonotonicNanos();
+        final boolean isHedge = isHedged;
+        int answeredCount;
+        int voteCount;
+        double latencyMillis;
+
+        MemberCall(int member, int[] indexes) {
+            this.member = member;
+            this.indexes = indexes;
+        }
+    }
+
+    /** {@code batch} holds the payments of {@code requests}, in the same order. */
     VoteRound(
             Context context,
-            Committee committee,
+            CommitteeState state,
             CollectionPurpose purpose,
             List<T> requests,
+            VoteBatch batch,
             Duration callTimeout,
             Consumer<List<CollectionResult<T>>> listener) {
         this.context = context;
-        this.committee = committee;
+        this.committee = state.committee;
+        this.selector = state.selector;
+        this.hedgeDelay = state.hedgeDelay;
         this.purpose = purpose;
+        this.batch = batch;
+        this.allIndexes = batch.listIndexes();
         this.tallies = new ArrayList<>(requests.size());
         for (T request : requests) {
             tallies.add(new VoteTally<>(request, committee.threshold()));
         }
         this.callTimeout = callTimeout;
         this.listener = listener;
-        this.outstandingCounts = new int[committee.size()];
+        this.startNanos = context.environment.getMonotonicNanos();
+        this.usedHedgeDelay = hedgeDelay.getDelay();
         this.undecidedCount = tallies.size();
     }
 
     void start() {
-        TallyRule rule = createRule();
-        int[] ranking = context.selector.rankMembers(committee, rule.excludedMask());
-        int firstQuorumSize = 0;
+        MemberSet excluded = createRule().excluded();
+        if (committee.size() - excluded.size() >= committee.threshold()) {
+            int requiredVotes = context.options.askAllGuarantors() ? committee.size() : 0;
+            for (VoteTally<T> tally : tallies) {
+                requiredVotes = Math.max(requiredVotes, tally.requiredVotes);
+            }
+            OperatorSelector.Selection selection =
+                    selector.selectMembers(requiredVotes, excluded, context.environment.getMonotonicMillis());
+            selection.quorum().stream().forEach(member -> askMember(member, allIndexes, true));
+            selection.probes().stream().forEach(member -> askMember(member, allIndexes, false));
+            hedgeTimer = context.environment.schedule(usedHedgeDelay, this::hedgeLateMembers);
+        }
+        advanceTallies(allIndexes);
+        finishStep();
+    }
+
+    private void hedgeLateMembers() {
+        MemberSet lateMembers = MemberSet.EMPTY;
         for (VoteTally<T> tally : tallies) {
-            firstQuorumSize = Math.max(firstQuorumSize, rule.getRequiredVotes(tally));
-        }
-        List<PublicKey> firstQuorum = new ArrayList<>();
-        for (int rank = 0; rank < ranking.length && ranking.length >= committee.threshold(); rank++) {
-            PublicKey operator = committee.operators().get(ranking[rank]);
-            if (context.selector.selectOperator(operator, rank < firstQuorumSize)) {
-                askMember(ranking[rank], tallies);
-            }
-            if (rank < firstQuorumSize) {
-                firstQuorum.add(operator);
+            if (!tally.isDecided()) {
+                lateMembers = lateMembers.union(tally.getAwaited());
+                tally.clearAwaited();
             }
         }
-        OperatorSelector.HedgeDelays delays = context.selector.beginRound(firstQuorum);
-        hedgeTimer = context.environment.schedule(Duration.ofMillis(delays.earlyMillis()), () -> hedgeEarly(delays));
-        advance(tallies);
-    }
-
-    private void hedgeEarly(OperatorSelector.HedgeDelays delays) {
-        if (context.selector.tryAcquireEarlyHedge()) {
-            hedge(delays.earlyMillis());
-        } else {
-            hedgeTimer = context.environment.schedule(
-                    Duration.ofMillis(delays.lateMillis() - delays.earlyMillis()), () -> hedge(delays.lateMillis()));
-        }
-    }
-
-    private void hedge(long delayMillis) {
-        context.hedgedRounds.increment();
-        for (int member = 0; member < committee.size(); member++) {
-            if (outstandingCounts[member] > 0) {
-                // A silent operator gives no sample of its own until its call times out.
-                getStatistics(member).recordLatency(2.0 * delayMillis);
-            }
-        }
-        askOtherMembers(tallies);
-        advance(tallies);
-    }
-
-    private void askOtherMembers(List<VoteTally<T>> candidates) {
-        int excludedMask = createRule().excludedMask();
-        for (int member = 0; member < committee.size(); member++) {
-            int memberBit = 1 << member;
-            List<VoteTally<T>> unasked = new ArrayList<>();
-            for (VoteTally<T> tally : candidates) {
-                if (((tally.askedMask | excludedMask) & memberBit) == 0 && !tally.isDecided()) {
-                    unasked.add(tally);
-                }
-            }
-            askMember(member, unasked);
-        }
-    }
-
-    private void askMember(int member, List<VoteTally<T>> candidates) {
-        OperatorSelector.Statistics statistics = getStatistics(member);
-        List<VoteTally<T>> asked = new ArrayList<>(candidates.size());
-        List<Payment> payments = new ArrayList<>(candidates.size());
-        for (VoteTally<T> tally : candidates) {
-            tally.askedMask |= 1 << member;
-            if (statistics.isSaturated() || tally.request.isAbandoned()) {
-                tally.addRefusal(member, RefusalCode.OVERLOADED);
-            } else {
-                asked.add(tally);
-                payments.add(tally.request.getPayment());
-            }
-        }
-        if (asked.isEmpty()) {
+        if (lateMembers.isEmpty()) {
             return;
         }
-        outstandingCounts[member] += asked.size();
-        statistics.addOutstandingPayments(asked.size());
-        context.requestedVotes.add(asked.size());
-        long askedNanos = context.environment.getMonotonicNanos();
-        PublicKey operator = committee.operators().get(member);
-        Consumer<List<VoteOutcome>> callback = outcomes -> handleOutcomes(member, asked, outcomes, askedNanos);
-        switch (purpose) {
-            case CollectionPurpose.Completion(List<ReversalProof> proofs) ->
-                context.guarantors.markReversed(operator, payments, proofs, callTimeout, callback);
-            case CollectionPurpose.Acceptance _ ->
-                context.guarantors.requestVotes(operator, payments, callTimeout, callback);
-        }
+        // A silent operator gives no sample of its own until its call times out.
+        lateMembers.stream().forEach(member -> selector.recordSample(member, 2.0 * usedHedgeDelay.toMillis(), 0));
+        context.hedgedRounds.add(isHedged ? 0 : 1);
+        isHedged = true;
+        hedgeTimer = context.environment.schedule(usedHedgeDelay, this::hedgeLateMembers);
+        advanceTallies(allIndexes);
+        finishStep();
     }
 
-    private void handleOutcomes(int member, List<VoteTally<T>> asked, List<VoteOutcome> outcomes, long askedNanos) {
-        OperatorSelector.Statistics statistics = getStatistics(member);
-        outstandingCounts[member] -= outcomes.size();
-        statistics.addOutstandingPayments(-outcomes.size());
-        List<VoteTally<T>> answered = new ArrayList<>(outcomes.size());
-        boolean hasVote = false;
-        for (VoteOutcome outcome : outcomes) {
-            VoteTally<T> tally = asked.get(outcome.index());
-            answered.add(tally);
-            switch (outcome) {
-                case VoteOutcome.Voted voted
-                when voted.vote().verify() -> {
-                    tally.addVote(member, voted.vote());
-                    hasVote = true;
-                }
-                case VoteOutcome.Voted _ -> {
-                    context.invalidVotes.increment();
-                    tally.addRefusal(member, RefusalCode.UNAVAILABLE);
-                }
-                // A completion must outlast an operator that lags, such as one that does not know the committee yet.
-                case VoteOutcome.Refused refused
-                when purpose instanceof CollectionPurpose.Completion && !refused.isMark() ->
-                    tally.addRefusal(member, RefusalCode.UNAVAILABLE);
-                case VoteOutcome.Refused refused -> {
-                    tally.contradictionCount += refused.conflictingSpendId() == null ? 0 : 1;
-                    tally.addRefusal(member, refused.code());
-                }
+    private void askMember(int member, int[] candidateIndexes, boolean isAwaited) {
+        boolean isSaturated = selector.isSaturated(member);
+        int[] indexes = new int[candidateIndexes.length];
+        int count = 0;
+        for (int index : candidateIndexes) {
+            VoteTally<T> tally = tallies.get(index);
+            tally.addRequest(member, isAwaited);
+            if (isSaturated || tally.request.isAbandoned()) {
+                tally.addRefusal(member, RefusalCode.OVERLOADED);
+            } else {
+                indexes[count++] = index;
             }
         }
-        if (hasVote) {
-            statistics.recordAnswer((context.environment.getMonotonicNanos() - askedNanos) / 1e6);
+        if (count == 0) {
+            return;
         }
-        advance(answered);
+        MemberCall call = new MemberCall(member, count == indexes.length ? indexes : Arrays.copyOf(indexes, count));
+        openCallCount++;
+        selector.addOutstandingPayments(member, count);
+        context.requestedVotes.add(count);
+        context.guarantors.requestVotes(
+                committee.operators().get(member),
+                batch,
+                call.indexes,
+                callTimeout,
+                answer -> handleAnswer(call, answer));
     }
 
-    /** Decides what can be decided, asks further operators where one has failed, and reports votes when due. */
-    private void advance(List<VoteTally<T>> changed) {
+    private void handleAnswer(MemberCall call, VoteAnswer answer) {
+        selector.addOutstandingPayments(call.member, -answer.countPayments());
+        call.answeredCount += answer.countPayments();
+        if (call.answeredCount == call.indexes.length) {
+            call.latencyMillis = getMillisSince(call.askedNanos);
+            openCallCount--;
+            endedCalls.add(call);
+        }
+        int[] answeredIndexes = Arrays.copyOf(answer.votedIndexes(), answer.countPayments());
+        int answeredCount = answer.votedIndexes().length;
+        if (answer.root() != null) {
+            addVotes(call, answer.root(), answer.votedIndexes());
+        }
+        for (VoteOutcome.Refused refused : answer.refusals()) {
+            addRefusal(call.member, refused);
+            answeredIndexes[answeredCount++] = refused.index();
+        }
+        boolean wasUndecided = undecidedCount > 0;
+        advanceTallies(answeredIndexes);
+        if (wasUndecided && undecidedCount == 0 && call.voteCount > 0) {
+            hedgeDelay.recordRound(usedHedgeDelay, getMillisSince(startNanos), isHedged && !call.isHedge);
+        }
+        finishStep();
+    }
+
+    private void addVotes(MemberCall call, SignedRoot root, int[] votedIndexes) {
+        if (root.verify()) {
+            call.voteCount += votedIndexes.length;
+            for (int leafIndex = 0; leafIndex < votedIndexes.length; leafIndex++) {
+                tallies.get(votedIndexes[leafIndex]).addVote(call.member, root.getVote(leafIndex));
+            }
+        } else {
+            context.invalidVotes.add(votedIndexes.length);
+            for (int index : votedIndexes) {
+                tallies.get(index).addRefusal(call.member, RefusalCode.UNAVAILABLE);
+            }
+        }
+    }
+
+    private void addRefusal(int member, VoteOutcome.Refused refused) {
+        VoteTally<T> tally = tallies.get(refused.index());
+        if (purpose instanceof CollectionPurpose.Completion && !refused.isMark()) {
+            // A completion must outlast an operator that lags, such as one that does not know the committee yet.
+            tally.addRefusal(member, RefusalCode.UNAVAILABLE);
+        } else {
+            tally.contradictionCount += refused.conflictingSpendId() == null ? 0 : 1;
+            tally.addRefusal(member, refused.code());
+        }
+    }
+
+    /** Decides the payments at {@code indexes} that can be decided, and asks further members for the others' shortfall. */
+    private void advanceTallies(int[] indexes) {
         TallyRule rule = createRule();
-        int committeeMask = (int) ((1L << committee.size()) - 1);
         List<CollectionResult<T>> decided = new ArrayList<>();
-        List<VoteTally<T>> failing = new ArrayList<>();
-        for (VoteTally<T> tally : changed) {
+        boolean hasShortfall = false;
+        for (int index : indexes) {
+            VoteTally<T> tally = tallies.get(index);
             if (tally.isDecided()) {
                 continue;
             }
             if (rule.tryDecide(tally)) {
                 decided.add(tally.getResult());
-            } else if ((tally.failedMask | (tally.askedMask & rule.excludedMask())) != 0
-                    && (tally.askedMask | rule.excludedMask()) != committeeMask
-                    && !awaitsRacedAnswers(tally)) {
-                failing.add(tally);
+            } else {
+                hasShortfall |= rule.countMembersToAsk(tally) > 0;
             }
         }
         undecidedCount -= decided.size();
-        if (undecidedCount == 0) {
-            hedgeTimer.cancel();
-        }
         if (!decided.isEmpty()) {
             listener.accept(decided);
         }
-        if (failing.isEmpty()) {
-            scheduleReport();
-        } else {
-            askOtherMembers(failing);
-            advance(failing);
+        if (hasShortfall) {
+            askForShortfall(rule, indexes);
+            // A saturated member fails at once.
+            advanceTallies(indexes);
         }
     }
 
-    /**
-     * After a conflict, the answers that are still due may rule a quorum out. Waiting for them, at most until the hedge
-     * delay, also puts a shard's raced payments into one further request instead of one per answer.
-     */
-    private static boolean awaitsRacedAnswers(VoteTally<?> tally) {
-        return tally.hasConflict && (tally.askedMask & ~(tally.votedMask | tally.failedMask)) != 0;
+    private void askForShortfall(TallyRule rule, int[] indexes) {
+        int[] remainingCounts = new int[indexes.length];
+        Arrays.setAll(remainingCounts, position -> rule.countMembersToAsk(tallies.get(indexes[position])));
+        int[] memberIndexes = new int[indexes.length];
+        for (int member : selector.rankMembers()) {
+            int count = 0;
+            for (int position = 0; position < indexes.length; position++) {
+                if (remainingCounts[position] > 0
+                        && rule.getUnasked(tallies.get(indexes[position])).contains(member)) {
+                    remainingCounts[position]--;
+                    memberIndexes[count++] = indexes[position];
+                }
+            }
+            askMember(member, Arrays.copyOf(memberIndexes, count), true);
+        }
     }
 
-    private void scheduleReport() {
-        if (Arrays.stream(outstandingCounts).allMatch(count -> count == 0)) {
+    /** Records latency samples and reports votes when they are due. */
+    private void finishStep() {
+        if (undecidedCount == 0) {
+            hedgeTimer.cancel();
+            endedCalls.forEach(this::recordSample);
+            endedCalls.clear();
+        }
+        if (openCallCount == 0) {
             reportVotes();
-            recordFailureRatios();
         } else if (reportTimer == null) {
             reportTimer = context.environment.schedule(REPORT_DELAY, this::reportVotes);
         }
+    }
+
+    private void recordSample(MemberCall call) {
+        int failedCount = 0;
+        if (call.voteCount < call.indexes.length) {
+            for (int index : call.indexes) {
+                failedCount += tallies.get(index).getFaulty().contains(call.member) ? 1 : 0;
+            }
+        }
+        selector.recordSample(call.member, call.latencyMillis, (double) failedCount / tallies.size());
     }
 
     private void reportVotes() {
@@ -252,31 +306,15 @@ final class VoteRound<T extends CertificateRequest> {
         context.reporter.reportVotes(tallies);
     }
 
-    /** A final refusal counts against an operator only if the others certified the spend. */
-    private void recordFailureRatios() {
-        for (int member = 0; member < committee.size(); member++) {
-            int askedCount = 0;
-            int failedCount = 0;
-            for (VoteTally<T> tally : tallies) {
-                int ignoredRefusalMask = tally.getCertificate() == null ? tally.finalRefusalMask : 0;
-                askedCount += (tally.askedMask >> member) & 1;
-                failedCount += ((tally.failedMask & ~ignoredRefusalMask) >> member) & 1;
-            }
-            if (askedCount > 0) {
-                getStatistics(member).recordFailureRatio((double) failedCount / tallies.size());
-            }
-        }
-    }
-
     private TallyRule createRule() {
         return switch (purpose) {
             case CollectionPurpose.Acceptance _ ->
-                new TallyRule(committee, context.registry.getConvictedMask(committee), false);
-            case CollectionPurpose.Completion _ -> new TallyRule(committee, 0, true);
+                new TallyRule(committee, context.registry.getConvictedMembers(committee), false);
+            case CollectionPurpose.Completion _ -> new TallyRule(committee, MemberSet.EMPTY, true);
         };
     }
 
-    private OperatorSelector.Statistics getStatistics(int member) {
-        return context.selector.getStatistics(committee.operators().get(member));
+    private double getMillisSince(long nanos) {
+        return (context.environment.getMonotonicNanos() - nanos) / 1e6;
     }
 }

@@ -1,24 +1,19 @@
 package org.signonce.client.receiver;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Vote;
 
-/** The operators' answers for one request of a {@link VoteRound}. Bit {@code i} of a mask is committee member {@code i}. */
+/** The operators' answers for one request of a {@link VoteRound}. */
 final class VoteTally<T extends CertificateRequest> {
     final T request;
+    final int requiredVotes;
     final List<Vote> votes;
-    int askedMask;
-    int votedMask;
-    int failedMask;
-
-    /** The members of {@code failedMask} whose refusal is not retryable. */
-    int finalRefusalMask;
 
     @Nullable
     RefusalCode firstFinalRefusal;
@@ -30,13 +25,57 @@ final class VoteTally<T extends CertificateRequest> {
     int reportedVoteCount;
     boolean isConflictReported;
 
+    // The bits of member sets. Fields of type MemberSet would allocate for every vote.
+    private long askedBits;
+    private long awaitedBits;
+    private long votedBits;
+    private long failedBits;
+    private long finalRefusalBits;
+
     private final int threshold;
     private @Nullable CollectionResult<T> result;
 
     VoteTally(T request, int threshold) {
         this.request = request;
         this.threshold = threshold;
-        this.votes = new ArrayList<>(threshold + 1);
+        this.requiredVotes = threshold + request.getExtraVotes();
+        this.votes = new ArrayList<>(OperatorSelector.computeQuorumSize(requiredVotes));
+    }
+
+    MemberSet getAsked() {
+        return new MemberSet(askedBits);
+    }
+
+    /** Returns the members on whose answer the round still relies: asked, unanswered, not late, and not a probe. */
+    MemberSet getAwaited() {
+        return new MemberSet(awaitedBits & ~(votedBits | failedBits));
+    }
+
+    MemberSet getVoters() {
+        return new MemberSet(votedBits);
+    }
+
+    MemberSet getFailed() {
+        return new MemberSet(failedBits);
+    }
+
+    /** Returns the members of {@link #getFailed} whose refusal is not retryable. */
+    MemberSet getFinalRefusers() {
+        return new MemberSet(finalRefusalBits);
+    }
+
+    /** Returns the members that failed by their own fault. A final refusal is one only if the others certified the spend. */
+    MemberSet getFaulty() {
+        return getCertificate() == null ? getFailed().subtract(getFinalRefusers()) : getFailed();
+    }
+
+    void addRequest(int member, boolean isAwaited) {
+        askedBits = getAsked().with(member).bits();
+        awaitedBits |= isAwaited ? MemberSet.of(member).bits() : 0;
+    }
+
+    void clearAwaited() {
+        awaitedBits = 0;
     }
 
     boolean isDecided() {
@@ -55,7 +94,7 @@ final class VoteTally<T extends CertificateRequest> {
 
     /** Returns how many members have voted or refused for good. */
     int countFinalAnswers() {
-        return Integer.bitCount(votedMask | finalRefusalMask);
+        return getVoters().union(getFinalRefusers()).size();
     }
 
     void certify() {
@@ -67,22 +106,22 @@ final class VoteTally<T extends CertificateRequest> {
         result = new CollectionResult.Refused<>(
                 request,
                 code,
-                Integer.bitCount(finalRefusalMask),
+                getFinalRefusers().size(),
                 contradictionCount > committeeSize - threshold,
-                BitSet.valueOf(new long[] {votedMask | finalRefusalMask}));
+                getVoters().union(getFinalRefusers()));
     }
 
     void addVote(int member, Vote vote) {
-        votedMask |= 1 << member;
+        votedBits |= MemberSet.of(member).bits();
         votes.add(vote);
         notifyIfQuorumAnswered();
     }
 
     void addRefusal(int member, RefusalCode code) {
-        failedMask |= 1 << member;
+        failedBits |= MemberSet.of(member).bits();
         hasConflict |= code == RefusalCode.CONFLICT;
         if (!code.isRetryable()) {
-            finalRefusalMask |= 1 << member;
+            finalRefusalBits |= MemberSet.of(member).bits();
             firstFinalRefusal = firstFinalRefusal == null ? code : firstFinalRefusal;
             notifyIfQuorumAnswered();
         }

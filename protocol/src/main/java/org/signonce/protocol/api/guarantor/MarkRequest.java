@@ -24,6 +24,11 @@ public record MarkRequest(VoteRequest voteRequest, List<ReversalProof> proofs) i
                 reader.readList("proof count", VoteRequest.MAX_PAYMENTS, ReversalProof::readFrom));
     }
 
+    /** Returns the encoding of the request whose {@code voteRequest} is already encoded. */
+    public static byte[] appendProofs(byte[] voteRequest, List<ReversalProof> proofs) {
+        return new ByteWriter().writeRaw(voteRequest).writeList(proofs).toByteArray();
+    }
+
     /** Returns whether every proof is valid and every payment is named by one. */
     public boolean verifyProofs(NetworkParameters parameters) {
         Set<Hash> reversedIds = new HashSet<>();

@@ -63,6 +63,27 @@ public record VoteRequest(long routingVersion, List<Payment> payments) implement
         writer.writeVarint(routingVersion).writeList(payments, VoteRequest::writePayment);
     }
 
+    /** Encodes {@code payment} as an element of a request, for {@link #joinEncodings}. */
+    public static byte[] encodePayment(Payment payment) {
+        Encodable element = writer -> writePayment(writer, payment);
+        return element.encode();
+    }
+
+    /** Returns the encoding of the request whose payments have {@code paymentEncodings}. */
+    public static byte[] joinEncodings(long routingVersion, byte[][] paymentEncodings) {
+        ByteWriter header =
+                new ByteWriter(2 * Long.BYTES).writeVarint(routingVersion).writeVarint(paymentEncodings.length);
+        int byteCount = header.size();
+        for (byte[] encoding : paymentEncodings) {
+            byteCount += encoding.length;
+        }
+        ByteWriter writer = new ByteWriter(byteCount).writeRaw(header.getBuffer(), 0, header.size());
+        for (byte[] encoding : paymentEncodings) {
+            writer.writeRaw(encoding);
+        }
+        return writer.getBuffer();
+    }
+
     private static Payment readPayment(ByteReader reader) {
         Payment payment = reader.readBoolean() ? Payment.readFrom(reader) : readWithoutProofs(reader);
         payment.signedSpend().setHint(reader.readOptional(SignatureHint::readFrom));

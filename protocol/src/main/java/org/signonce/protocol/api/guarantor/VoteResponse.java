@@ -2,7 +2,6 @@ package org.signonce.protocol.api.guarantor;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.VoteTree;
@@ -11,7 +10,6 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.crypto.SigningKey;
 
@@ -42,7 +40,7 @@ public record VoteResponse(
             List<Hash> spendIds,
             List<VoteRefusal> refusals,
             @Nullable RoutingTable routingTable) {
-        VoteTree tree = buildTree(votedIds -> VoteTree.build(networkId, votedIds), spendIds, refusals);
+        VoteTree tree = buildTree(networkId, spendIds, refusals);
         return new VoteResponse(
                 refusals,
                 tree == null ? null : SignedRoot.sign(tree, operatorKey).signature(),
@@ -56,15 +54,7 @@ public record VoteResponse(
                 reader.readOptional(RoutingTable::readFrom));
     }
 
-    /** Rebuilds the signed root for a request of {@code spendIds}, unverified; null if this response has no vote. */
-    public @Nullable SignedRoot buildSignedRoot(
-            Function<List<Hash>, VoteTree> treeBuilder, PublicKey operator, List<Hash> spendIds) {
-        VoteTree tree = buildTree(treeBuilder, spendIds, refusals);
-        return tree == null || signature == null ? null : new SignedRoot(operator, tree, signature);
-    }
-
-    private static @Nullable VoteTree buildTree(
-            Function<List<Hash>, VoteTree> treeBuilder, List<Hash> spendIds, List<VoteRefusal> refusals) {
+    private static @Nullable VoteTree buildTree(NetworkId networkId, List<Hash> spendIds, List<VoteRefusal> refusals) {
         List<Hash> votedIds = new ArrayList<>(spendIds.size());
         int position = 0;
         for (int index = 0; index < spendIds.size(); index++) {
@@ -74,7 +64,7 @@ public record VoteResponse(
                 votedIds.add(spendIds.get(index));
             }
         }
-        return votedIds.isEmpty() ? null : treeBuilder.apply(votedIds);
+        return votedIds.isEmpty() ? null : VoteTree.build(networkId, votedIds);
     }
 
     @Override

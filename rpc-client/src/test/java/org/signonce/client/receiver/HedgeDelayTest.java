@@ -1,0 +1,68 @@
+package org.signonce.client.receiver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
+import org.junit.jupiter.api.Test;
+
+class HedgeDelayTest {
+    private final HedgeDelay hedgeDelay = new HedgeDelay(20, 150);
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void overloadHedgesFewRounds() {
+        DoubleSupplier overloaded = () -> 20 + 15 * random.nextExponential();
+
+        runRounds(20, overloaded, overloaded);
+
+        assertThat(runRounds(10_000, overloaded, overloaded)).isBetween(100, 300);
+    }
+
+    @Test
+    void stallingOperatorDoesNotRaiseTheDelay() {
+        int hedgeCount = runRounds(1_000, () -> random.nextInt(5) == 0 ? 400 : 5, () -> 5);
+
+        assertThat(hedgeCount).isBetween(150, 250);
+        assertThat(hedgeDelay.getDelay()).hasMillis(20);
+    }
+
+    @Test
+    void concurrentRoundsRaiseTheDelayOnce() {
+        Duration usedDelay = hedgeDelay.getDelay();
+
+        for (int round = 0; round < 10; round++) {
+            hedgeDelay.recordRound(usedDelay, 3_000, true);
+        }
+
+        assertThat(hedgeDelay.getDelay()).hasMillis(25);
+    }
+
+    @Test
+    void delayExceedsTheMaximumOnlyWhileRoundsAreSlow() {
+        runRounds(100, () -> 1_000, () -> 1_000);
+        assertThat(hedgeDelay.getDelay()).hasMillis(300);
+
+        runRounds(1, () -> 5, () -> 5);
+        assertThat(hedgeDelay.getDelay()).hasMillis(150);
+
+        runRounds(500, () -> 5, () -> 5);
+        assertThat(hedgeDelay.getDelay()).hasMillis(20);
+    }
+
+    /** Returns how many of the rounds hedged. */
+    private int runRounds(int roundCount, DoubleSupplier quorumLatencyMillis, DoubleSupplier spareLatencyMillis) {
+        int hedgeCount = 0;
+        for (int round = 0; round < roundCount; round++) {
+            Duration delay = hedgeDelay.getDelay();
+            double quorumMillis = quorumLatencyMillis.getAsDouble();
+            double hedgedMillis = delay.toMillis() + spareLatencyMillis.getAsDouble();
+            boolean isHedged = quorumMillis > delay.toMillis();
+            hedgeCount += isHedged ? 1 : 0;
+            hedgeDelay.recordRound(
+                    delay, Math.min(quorumMillis, hedgedMillis), isHedged && quorumMillis < hedgedMillis);
+        }
+        return hedgeCount;
+    }
+}
