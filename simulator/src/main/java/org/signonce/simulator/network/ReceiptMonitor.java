@@ -18,6 +18,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.Message;
@@ -76,10 +77,22 @@ final class ReceiptMonitor {
                         checkCertificates(message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES), receipt));
         message.findResponse(LedgerMethods.SUBMIT_OPERATIONS)
                 .ifPresent(receipt -> checkOperations(message.decodeRequest(LedgerMethods.SUBMIT_OPERATIONS), receipt));
+        // A ledger that crashes after logging a reversal sends no receipt for it, but proves it later.
+        message.findResponse(LedgerMethods.PROVE_REVERSALS)
+                .ifPresent(signed ->
+                        addReversals(message.decodeRequest(LedgerMethods.PROVE_REVERSALS), signed.statuses()));
         message.findResponse(LedgerMethods.GET_STATUS)
                 .ifPresent(status -> checkHeader(status.sealedHeader().header()));
         message.findResponse(LedgerMethods.GET_BATCH)
                 .ifPresent(batch -> checkHeader(batch.header().header()));
+    }
+
+    private void addReversals(List<Spend> spends, List<SpendStatus> statuses) {
+        for (int index = 0; index < spends.size(); index++) {
+            if (statuses.get(index).reversal() != null) {
+                reversedSpendIds.add(spends.get(index).id());
+            }
+        }
     }
 
     private void checkHeader(BatchHeader header) {
