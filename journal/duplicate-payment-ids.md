@@ -30,3 +30,14 @@ A fixed member for each claim would not count while it is down, and would count 
 are exact but belong to a payee, not a group. Instead a gateway announces a claim in the same stream unless a peer has, and counts it a
 second later unless a member with a lower index announced it too. A partition in that second counts twice, and a crash not at all. The
 ledger's own gauges are the exact record.
+
+## The check moved into the acknowledgment
+
+The stream left a window of 100 ms, and an audit was charged twice in 6 of 10 tries. Both objections to "the peer checks the outbox copy" were wrong. One peer suffices,
+because any two pairs of three gateways intersect. And the certificate can wait for the acknowledgment before it goes to the ledger.
+
+The fingerprints now travel with the record, at 16 B a payment and no further message. A contradicted record is discarded durably, and its other certificates are written again.
+The creator assigns the ID last. If it did so first, the third gateway would keep the second spend and refuse retries of the accepted one.
+
+The stream stays: it carries reversals and claims anyway, refills a new disk, and lets the third gateway refuse before it collects votes. The table is also logged every 100 ms.
+Two spends that race can both be refused, and a peer may still submit its copy of the loser. The terminal's reversal returns that money.

@@ -27,3 +27,9 @@ claim would let a cheater file its double spend itself and then show it at a ter
 
 Without the ledger's answer, a spend that the group remembers is `PENDING`, and any other keeps its refusal. Answering `PENDING` to all
 would make every race look like an outage. A ledger partition of the first release reports no priority.
+
+## A refusal needs a reason to be final
+
+Keeping the refusal was a wrong answer: after its group's restart during a ledger stall, a paid payment got a final `conflict`. A coalesced record refuses without naming a spend,
+and a race names its rival. So more than n-k names make the refusal final, and anything else is `PENDING` without the ledger. The cost is that a new payment with an expired
+lock is `PENDING` too while the ledger is down.

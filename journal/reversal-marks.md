@@ -23,3 +23,18 @@ meets a seal.
 
 A released node that becomes the primary holds the marks and ignores them. That is the release's behavior, and it ends with
 the operator's upgrade.
+
+## Replaced by a bit
+
+The choice above was wrong about the cost. Anyone can void spends to their own account, and 40,000 spends of one coin left 40,001 entries until the
+fallback time. A mark is now a bit of the exact record, so the limits on records bound it. A refused spend gets none. Instead the primary writes the record that
+refuses it to all members; for an interval, one coin under an ID that no spend has.
+
+| Way to live with nodes that lack the bit | Result |
+|---|---|
+| Change the stored spend ID | An old node merges both IDs into an interval, which loses the completing vote |
+| Send bits as separate marks, and fold them on arrival | A copy is verified by its number of locks, which folding lowers |
+| Use bits when the shard's members can read them | The operator's fourth node may copy the shard later |
+| **Use bits when every node in the shard map can read them** | Chosen. An old decoder rejects the flagged counts, so a mistake stops a node and signs nothing |
+
+Separate marks are not converted or deleted. They do not name their lock, and a paged copy could keep a record and miss its deleted mark.
