@@ -275,7 +275,7 @@ components:
         extra_votes:
           type: integer
           minimum: 0
-          maximum: 31
+          maximum: 64
           default: 0
           description: Votes beyond the threshold. A committee with too few unconvicted members gives `insufficient_votes`.
     Payment:

@@ -194,13 +194,14 @@ const METHODS = {
   },
   getSpendDetails: { id: 328, request: list(spendCodec), response: list(spendDetailsCodec) },
   getRegistry: {
-    id: 320,
+    id: 339,
     request: empty,
     response: struct({
       committees: list(committeeCodec),
       retiredIds: list(committeeIdCodec),
       operators: list(operatorRecordCodec),
       convictions: list(evidenceCodec),
+      migrations: list(struct({ committeeId: committeeIdCodec, endKeyHash: varint })),
     }),
   },
 };

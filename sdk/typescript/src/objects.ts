@@ -40,8 +40,9 @@ export type Invoice = { payee: Hex; amount: bigint; paymentId: PaymentId };
 export const committeeIdCodec = boundedVarint(2 ** 24 - 1);
 export const amountCodec = constrain(varint, (amount) => amount > 0n, "an amount must be positive");
 
+export const MAX_COMMITTEE_SIZE = 64;
 export const committeeCodec = constrain(
-  struct<Committee>({ id: committeeIdCodec, operators: list(keyCodec, 31), threshold: count }),
+  struct<Committee>({ id: committeeIdCodec, operators: list(keyCodec, MAX_COMMITTEE_SIZE), threshold: count }),
   ({ operators, threshold }) =>
     new Set(operators).size === operators.length && 2 * threshold > operators.length && threshold <= operators.length,
   "a committee needs n distinct operators and a threshold k with n/2 < k <= n",

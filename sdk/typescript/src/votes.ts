@@ -11,10 +11,10 @@ import {
   u8,
 } from "./codec.js";
 import { computeHash, hashCodec, keyCodec, signatureCodec } from "./crypto.js";
-import { type SignedSpend, type Spend, signedSpendCodec, spendCodec } from "./objects.js";
+import { MAX_COMMITTEE_SIZE, type SignedSpend, type Spend, signedSpendCodec, spendCodec } from "./objects.js";
 
 const MAX_BRANCH_DEPTH = 16;
-const MAX_VOTES_PER_SPEND = 62;
+const MAX_VOTES_PER_SPEND = 2 * MAX_COMMITTEE_SIZE;
 const [BRANCH_TAG, PRUNED_TAG, VOTE_TAG] = [0, 1, 2];
 
 export type VoteTree =

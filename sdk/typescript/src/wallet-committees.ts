@@ -74,10 +74,13 @@ export class Committees {
   }
 
   /** A few convictions in a wide committee are no reason to move, since all of its wallets would do so at once. */
-  shouldMove(source: Committee, target: Committee): boolean {
+  shouldMove(source: Committee, target: Committee, owner: Hex): boolean {
     const isBetter = !this.#isCompromised(target) || this.#countConvictions(target) < this.#countConvictions(source);
-    const isRetired = this.registry.retiredIds.includes(source.id);
-    return this.#canCertify(source) && (isRetired || (this.#isCompromised(source) && isBetter));
+    const keyHash = computeKeyHash(this.guarantors.network.networkId, owner);
+    const isDue = this.registry.migrations.some(
+      ({ committeeId, endKeyHash }) => committeeId === source.id && keyHash < endKeyHash,
+    );
+    return this.#canCertify(source) && (isDue || (this.#isCompromised(source) && isBetter));
   }
 
   /**

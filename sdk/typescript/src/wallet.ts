@@ -447,7 +447,7 @@ export class Wallet {
   async #moveFunds(committees: Committees): Promise<void> {
     const planMoves = (target: Committee) =>
       planMoveStep(this.#state, this.#computeMinFallbackTime(), this.getBalance().pending, (sourceId) =>
-        committees.shouldMove(committees.getCommittee(sourceId), target),
+        committees.shouldMove(committees.getCommittee(sourceId), target, this.publicKey),
       );
     const ranges = listSpendableRanges(this.#state.locks.entries, this.#computeMinFallbackTime());
     const target = await committees.findCommittee(

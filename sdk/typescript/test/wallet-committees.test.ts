@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { computeKeyHash } from "../src/network.js";
 import type { Wallet } from "../src/wallet.js";
 import { ANCHORS } from "./vectors.js";
 import {
@@ -46,6 +47,16 @@ test("funds leave a retired committee, half at a time", async (context) => {
     assert.deepEqual([spendable, pending], [expected, 1_000n - expected]);
   }
   assert.equal((await wallet.pay(createInvoice(1_000n))).signedSpend.spend.committeeId, 1);
+});
+
+test("funds stay in a retired committee until the migration reaches the owner's key hash", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.retiredIds.push(0);
+  transport.migrationEndKeyHash = computeKeyHash(NETWORK.networkId, wallet.publicKey);
+  assert.equal((await wallet.synchronize()).pending, 0n);
+  transport.migrationEndKeyHash++;
+  assert.equal((await wallet.synchronize()).pending, 500n);
 });
 
 test("without any open committee, funding fails with the code of version 0.1.0", async (context) => {

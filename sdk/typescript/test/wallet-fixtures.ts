@@ -27,7 +27,7 @@ import { ANCHORS, LEDGER_KEY } from "./vectors.js";
 export const [SUBMIT_OPERATIONS, GET_SPEND_STATUSES, SUBMIT_PAYMENTS, COMPLETE_SPENDS] = [301, 318, 400, 408];
 export const [GET_ACCOUNT_DETAILS, GET_SPEND_DETAILS] = [327, 328];
 const [GET_ROUTING_TABLE, GET_OFFSETS, GET_RECORDS] = [101, 102, 103];
-const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 320];
+const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
 const OPERATOR_SIGNERS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)));
@@ -149,6 +149,8 @@ export class MockNetwork extends MockTransport {
   #accountBalance = 0n;
   #creditInTransit = 0n;
 
+  migrationEndKeyHash = 1n << 32n;
+
   constructor() {
     super({});
     Object.assign(this.handlers, {
@@ -157,6 +159,7 @@ export class MockNetwork extends MockTransport {
         retiredIds: this.retiredIds,
         operators: [],
         convictions: this.convictions,
+        migrations: this.retiredIds.map((committeeId) => ({ committeeId, endKeyHash: this.migrationEndKeyHash })),
       }),
       [GET_TIME]: (nonce: Hex) => ({
         height: this.#height,

@@ -22,7 +22,7 @@ class TopologyTest {
     void defaultsAreReplicatedAndSurviveARoundTrip() {
         Topology topology = parseTopology("{\"operators\": 60, \"settings\": {\"gateway\": {\"extra_votes\": 1}}}");
 
-        assertThat(topology.committees()).isEqualTo(2);
+        assertThat(topology.committees()).isEqualTo(1);
         assertThat(topology.replicationFactor()).isEqualTo(3);
         assertThat(topology.ledgerMirrors()).isTrue();
         assertThat(topology.settings()).containsEntry(Role.GATEWAY, Map.of("extra_votes", 1));
@@ -44,8 +44,9 @@ class TopologyTest {
             {"operators": 3}                                      | 3  | 1  | 3-of-3
             {"operators": 5}                                      | 5  | 1  | 4-of-5
             {"operators": 20}                                     | 20 | 1  | 12-of-20
-            {"operators": 33}                                     | 33 | 2  | 11-of-17
-            {"operators": 60}                                     | 60 | 2  | 18-of-30
+            {"operators": 65}                                     | 65 | 2  | 20-of-33
+            {"operators": 60}                                     | 60 | 1  | 36-of-60
+            {"operators": 60, "committees": 2}                    | 60 | 2  | 18-of-30
             {"operators": 60, "committees": 3}                    | 60 | 3  | 12-of-20
             {"operators": 8, "committees": 2}                     | 8  | 2  | 5-of-7
             {"committee_size": 10}                                | 10 | 1  | 7-of-10
@@ -86,8 +87,8 @@ class TopologyTest {
     void rejectsCommitteesThatHaveNoSafeThresholdOrAreTooWide() {
         assertThatThrownBy(() -> parseTopology("{\"operators\": 2}"))
                 .hasMessageContaining("no threshold is safe for a committee of 2");
-        assertThatThrownBy(() -> parseTopology("{\"committee_size\": 32}"))
-                .hasMessageContaining("committee_size must be in [1, 31]");
+        assertThatThrownBy(() -> parseTopology("{\"committee_size\": 65}"))
+                .hasMessageContaining("committee_size must be in [1, 64]");
         assertThatThrownBy(() -> parseTopology("{\"operators\": 0}"))
                 .hasMessageContaining("operators must be at least 1");
     }

@@ -8,11 +8,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payee;
@@ -26,7 +28,9 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.rpc.CallResult;
 
 /** How a gateway treats slow, dishonest, convicted and new operators. Times are virtual. */
 class OperatorBehaviorTest {
@@ -148,6 +152,35 @@ class OperatorBehaviorTest {
 
         assertThat(Arrays.stream(measureLatencies(fixture, payer, 30)).filter(latency -> latency > 20))
                 .hasSizeLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void lastMembersOfTheLargestCommitteeCertifyAndAreConvicted() {
+        GatewayFixture fixture = new GatewayFixture(3, Map.of(), 1, new TestNetwork(3, 39, 64));
+        Payer payer = fixture.createPayer();
+        fixture.setBehavior(Behavior.UNAVAILABLE, IntStream.range(0, 25).toArray());
+        Payment first = payer.signPayment();
+        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(3);
+        fixture.stopLedger();
+        fixture.startLedger();
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
+
+        int[] secondVoters = IntStream.concat(IntStream.range(0, 25), IntStream.range(50, 64))
+                .toArray();
+        Certificate second = fixture.keys.certify(payer.signConflict(first), secondVoters);
+        fixture.ledger.submitCertificates(List.of(second), _ -> {});
+        fixture.runBatches(4);
+
+        Registry registry = fixture.simulation
+                .<CallResult<Registry>>await(fixture.ledger::getRegistry)
+                .getOrThrow();
+        assertThat(registry.convictions().stream().map(Evidence::operator))
+                .containsExactlyInAnyOrderElementsOf(
+                        fixture.keys.committee.operators().subList(50, 64));
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.QUORUM_UNAVAILABLE);
+        fixture.setBehavior(Behavior.HONEST, IntStream.range(0, 14).toArray());
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.signonce.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Committee;
@@ -12,13 +13,16 @@ import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 
 class RegistrationTest {
@@ -74,6 +78,37 @@ class RegistrationTest {
         assertThat(ledger.<Registry>call(callback -> ledger.client.getRegistry(2, callback)))
                 .isEqualTo(new Registry(
                         List.of(ledger.keys.committee, committee), List.of(7), List.of(record), List.of()));
+    }
+
+    @Test
+    void wideCommitteeSurvivesARestartAndIsAbsentFromTheReleasedMethod() {
+        List<PublicKey> operators = Stream.generate(
+                        () -> ledger.keys.createKey().getPublicKey())
+                .limit(32)
+                .toList();
+        for (PublicKey key : operators) {
+            String name = "joiner-" + operators.indexOf(key);
+            ledger.apply(
+                    new Operation.RegisterOperator(new OperatorRecord(key, name, "PEM", List.of("node:7000"))), issuer);
+        }
+        Committee narrow = new Committee(1, operators.subList(0, 31), 19);
+        Committee wide = new Committee(2, operators, 20);
+        ledger.apply(new Operation.RegisterCommittee(narrow), issuer);
+        ledger.awaitConfirmed(ledger.apply(new Operation.RegisterCommittee(wide), issuer));
+        ledger.restartAll();
+
+        Registry released = ledger.call(callback -> ledger.clientEnvironment
+                .getNetwork()
+                .call(
+                        ledger.getPrimary(0).getEndpoint(),
+                        LedgerMethods.GET_REGISTRY,
+                        Empty.INSTANCE,
+                        SimulatedLedger.INTERVAL,
+                        callback));
+
+        assertThat(released.committees()).containsExactly(ledger.keys.committee, narrow);
+        assertThat(ledger.<Registry>call(ledger.client::getRegistry).committees())
+                .containsExactly(ledger.keys.committee, narrow, wide);
     }
 
     private Outcome submitAsIssuer(Operation operation) {

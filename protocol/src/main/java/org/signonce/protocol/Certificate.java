@@ -41,6 +41,16 @@ public record Certificate(SignedSpend signedSpend, List<Vote> votes) implements 
         return signedSpend.id();
     }
 
+    /** Returns the members of {@code committee} with a valid vote. */
+    public MemberSet findVoters(Committee committee) {
+        long voterBits = 0;
+        for (Vote vote : votes) {
+            int member = vote.root().findMemberIndex(committee);
+            voterBits |= member >= 0 && vote.verify() ? MemberSet.of(member).bits() : 0;
+        }
+        return new MemberSet(voterBits);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.write(new CertificateBundle(List.of(this)));

@@ -11,7 +11,10 @@ import org.signonce.protocol.crypto.PublicKey;
 /** An immutable set of operators of which {@code threshold} must vote for a spend. */
 public record Committee(int id, List<PublicKey> operators, int threshold) implements Encodable {
     public static final int MAX_ID = (1 << 24) - 1;
-    public static final int MAX_SIZE = 31;
+    public static final int MAX_SIZE = MemberSet.CAPACITY;
+
+    /** The largest committee that version 0.2.0 decodes. */
+    private static final int MAX_NARROW_SIZE = 31;
 
     public Committee {
         operators = List.copyOf(operators);
@@ -37,6 +40,11 @@ public record Committee(int id, List<PublicKey> operators, int threshold) implem
 
     public int size() {
         return operators.size();
+    }
+
+    /** Returns whether programs of version 0.2.0 can decode this committee. */
+    public boolean fitsNarrowFormat() {
+        return size() <= MAX_NARROW_SIZE;
     }
 
     public MemberSet getMembers() {

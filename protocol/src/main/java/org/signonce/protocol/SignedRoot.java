@@ -16,6 +16,9 @@ public final class SignedRoot {
     private final VoteTree tree;
     private final Signature signature;
     private volatile @Nullable Boolean valid;
+    private volatile @Nullable Membership lastMembership;
+
+    private record Membership(Committee committee, int memberIndex) {}
 
     /** Does not verify {@code signature}. */
     public SignedRoot(PublicKey operator, VoteTree tree, Signature signature) {
@@ -56,6 +59,17 @@ public final class SignedRoot {
             valid = result;
         }
         return result;
+    }
+
+    /** Returns the operator's index in {@code committee}, or -1. The votes of one root share the search. */
+    @SuppressWarnings("ReferenceEquality") // A comparison by value would cost as much as the search.
+    int findMemberIndex(Committee committee) {
+        Membership membership = lastMembership;
+        if (membership == null || membership.committee != committee) {
+            membership = new Membership(committee, committee.operators().indexOf(operator));
+            lastMembership = membership;
+        }
+        return membership.memberIndex;
     }
 
     /** Adds the signature to {@code batch}; {@link #setValid} then stores the result. */

@@ -83,14 +83,7 @@ public final class SpendValidator {
 
     /** Returns the number of distinct members of {@code committee} with a valid vote in {@code certificate}. */
     public static int countVotes(Certificate certificate, Committee committee) {
-        int voterMask = 0;
-        for (Vote vote : certificate.votes()) {
-            int memberIndex = committee.operators().indexOf(vote.operator());
-            if (memberIndex >= 0 && vote.verify()) {
-                voterMask |= 1 << memberIndex;
-            }
-        }
-        return Integer.bitCount(voterMask);
+        return certificate.findVoters(committee).size();
     }
 
     /** Verifies the owner's signature of each spend whose entry in {@code refusals} is null, and records failures. */

@@ -10,8 +10,13 @@ import org.signonce.simulator.network.NetworkSimulation;
 /** Runs a range of seeds of one scenario in parallel. The exit code is 1 if a seed fails, and 2 for a usage error. */
 public final class SimulatorMain {
     private static final long PROGRESS_INTERVAL = 1_000;
-    private static final Map<String, LongFunction<Map<String, Long>>> SCENARIOS =
-            new TreeMap<>(Map.of("guarantor", GuarantorScenario::runSeed, "network", NetworkSimulation::runSeed));
+    private static final Map<String, LongFunction<Map<String, Long>>> SCENARIOS = new TreeMap<>(Map.of(
+            "guarantor",
+            GuarantorScenario::runSeed,
+            "network",
+            NetworkSimulation::runSeed,
+            "wide",
+            NetworkSimulation::runWideSeed));
 
     private SimulatorMain() {}
 

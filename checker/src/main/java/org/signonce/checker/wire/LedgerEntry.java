@@ -112,7 +112,10 @@ public sealed interface LedgerEntry {
         int tag = in.get();
         return switch (tag) {
             case SPEND_TAG ->
-                new Settlement(SpendOutcome.VALUES.get(in.get() - 2), readAmount(in), SpendFields.read(in, hasher));
+                new Settlement(
+                        SpendOutcome.VALUES.get(in.get() - 2),
+                        Wire.readUnsignedVarint(in),
+                        SpendFields.read(in, hasher));
             case 2 -> new Issue(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
             case 3 -> new Transfer(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
             case 4 -> new Funding(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in), Wire.readIntVarint(in));

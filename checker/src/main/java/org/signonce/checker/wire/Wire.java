@@ -9,15 +9,24 @@ public final class Wire {
     private Wire() {}
 
     public static long readVarint(ByteBuffer input) {
+        long value = readUnsignedVarint(input);
+        if (value < 0) {
+            throw new IllegalArgumentException("varint exceeds 63 bits");
+        }
+        return value;
+    }
+
+    /** Reads a varint of up to 64 bits, such as a voter mask. */
+    public static long readUnsignedVarint(ByteBuffer input) {
         long value = 0;
-        for (int shift = 0; shift < MAX_VARINT_BITS; shift += 7) {
+        for (int shift = 0; shift <= MAX_VARINT_BITS; shift += 7) {
             byte group = input.get();
             value |= (group & 0x7FL) << shift;
             if (group >= 0) {
                 return value;
             }
         }
-        throw new IllegalArgumentException("varint exceeds 9 bytes");
+        throw new IllegalArgumentException("varint exceeds 10 bytes");
     }
 
     public static ByteBuffer encodeVarint(long value) {

@@ -29,12 +29,15 @@ final class CommitteeSelector {
     private final Set<Integer> retiredIds = new HashSet<>();
 
     private final Set<PublicKey> convictedOperators = new HashSet<>();
+    private List<Integer> dueIds = List.of();
 
     CommitteeSelector(List<Committee> genesisCommittees) {
         genesisCommittees.forEach(committee -> committees.put(committee.id(), committee));
     }
 
-    void update(Registry registry) {
+    /** @param dueIds the retired committees whose migration has reached this wallet */
+    void update(Registry registry, List<Integer> dueIds) {
+        this.dueIds = dueIds;
         registry.committees().forEach(committee -> committees.put(committee.id(), committee));
         retiredIds.clear();
         retiredIds.addAll(registry.retiredCommitteeIds());
@@ -96,7 +99,7 @@ final class CommitteeSelector {
      * committee are no reason, since all of its wallets would move at once.
      */
     boolean shouldMove(int sourceId, int targetId) {
-        return retiredIds.contains(sourceId)
+        return dueIds.contains(sourceId)
                 || (isCompromised(sourceId)
                         && (!isCompromised(targetId) || countConvictions(sourceId) > countConvictions(targetId)));
     }

@@ -12,13 +12,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
-import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -126,13 +127,14 @@ final class LedgerReader {
     }
 
     private CompletableFuture<Void> readRegistry(int partition) {
-        return Futures.<Registry>call(callback -> ledger.getRegistry(partition, callback))
+        return Futures.<RegistryDetails>call(callback -> ledger.getRegistryDetails(partition, callback))
                 .thenAccept(this::applyRegistry);
     }
 
-    private void applyRegistry(Registry registry) {
-        poller.addOperators(registry);
-        committees.update(registry);
+    private void applyRegistry(RegistryDetails details) {
+        poller.addOperators(details.registry());
+        committees.update(
+                details.registry(), details.listCommitteesToLeave(PartitionKey.hashKey(state.networkId, state.owner)));
         Map<Integer, Long> penalties = committees.computePenalties();
         if (!penalties.equals(state.committeePenalties)) {
             state.committeePenalties = penalties;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.cluster.CommitteeStates;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
@@ -38,7 +39,7 @@ final class LedgerMonitor {
     private static final int MAX_RECENT_PAYMENTS = 8;
     private static final int MAX_CATCH_UP_BATCHES = 8;
 
-    private record SpendEntry(Outcome outcome, long voterMask, Spend spend) {}
+    private record SpendEntry(Outcome outcome, MemberSet voters, Spend spend) {}
 
     private final ProductionEnvironment environment;
     private final NetworkDirectory network;
@@ -185,7 +186,8 @@ final class LedgerMonitor {
         while (pageReader.getRemaining() > 0 && entries.size() < maxCount) {
             var reader = new ByteReader(pageReader.getNetworkId(), pageReader.readBytes("entry", Integer.MAX_VALUE));
             if (reader.readByte() == SPEND_ENTRY_TAG) {
-                entries.add(new SpendEntry(Outcome.readFrom(reader), reader.readVarint(), Spend.readFrom(reader)));
+                entries.add(
+                        new SpendEntry(Outcome.readFrom(reader), MemberSet.readFrom(reader), Spend.readFrom(reader)));
             }
         }
         return entries;
@@ -214,7 +216,7 @@ final class LedgerMonitor {
                 IntStream.range(0, committee.size())
                         .mapToObj(index -> new PaymentPath.VoteView(
                                 getOperatorName(committee.operators().get(index)),
-                                (entry.voterMask() >>> index & 1) == 1))
+                                entry.voters().contains(index)))
                         .toList(),
                 partition,
                 entry.outcome().getExternalName(),

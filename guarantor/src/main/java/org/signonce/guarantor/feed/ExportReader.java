@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -84,7 +85,7 @@ final class ExportReader {
             }
             // The outcome and the voter mask precede the spend.
             entry.skip(1);
-            entry.readVarint();
+            MemberSet.readFrom(entry);
             Spend spend = Spend.readFrom(entry);
             if (committeeIds.contains(spend.committeeId()) && keys.contains(spend.partitionKey())) {
                 for (Input input : spend.inputs()) {

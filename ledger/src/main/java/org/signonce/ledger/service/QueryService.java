@@ -21,6 +21,8 @@ import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedStatuses;
 import org.signonce.protocol.api.ledger.TimeReply;
@@ -56,6 +58,7 @@ public final class QueryService {
     /** Separate, so that long account statements cannot delay exports. */
     private final LogReader movementReader;
 
+    private final MigrationPacer migrationPacer = new MigrationPacer();
     private final LongPolls statusPolls;
     private final LongPolls evidencePolls;
     private final Counter overloadCounter;
@@ -125,7 +128,9 @@ public final class QueryService {
         serve(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, locks -> queryLocks(locks, PartitionView::getClosedLockNumbers));
         serve(
                 LedgerMethods.GET_REGISTRY,
-                _ -> new CallResult.Success<>(partition.getView().getRegistry().describe()));
+                _ -> new CallResult.Success<>(
+                        partition.getView().getRegistry().describe().toNarrowFormat()));
+        serve(LedgerMethods.GET_REGISTRY_DETAILS, _ -> new CallResult.Success<>(describeRegistry()));
         serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
 
@@ -180,6 +185,17 @@ public final class QueryService {
      * No batch is sealed before every partition has closed it, so the closed height is an upper bound. That holds for an
      * uncommitted close too, so the reply need not wait.
      */
+    private RegistryDetails describeRegistry() {
+        Registry registry = partition.getView().getRegistry().describe();
+        // Owners are spread evenly over the partitions.
+        long liveLockCount =
+                partition.getView().getLiveLockCount() * getRouting().getPartitionCount();
+        return new RegistryDetails(
+                registry,
+                migrationPacer.advanceMigrations(
+                        registry.retiredCommitteeIds(), liveLockCount, environment.getMonotonicMillis()));
+    }
+
     private void sendTime(Hash nonce, Responder<TimeReply> responder) {
         if (partition.admitUncommitted(responder)) {
             responder.respond(TimeReply.sign(

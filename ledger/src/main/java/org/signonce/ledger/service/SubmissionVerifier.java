@@ -12,10 +12,10 @@ import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.SpendValidator;
-import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -73,7 +73,8 @@ final class SubmissionVerifier {
             Bundle bundle, @Nullable RefusalCode[] codes, Map<Integer, Committee> committeesById) {
         List<Certificate> certificates = bundle.certificates();
         @Nullable Outcome[] refusals = new Outcome[codes.length];
-        int[] voterMasks = new int[codes.length];
+        MemberSet[] voters = new MemberSet[codes.length];
+        Arrays.fill(voters, MemberSet.EMPTY);
         for (int index = 0; index < codes.length; index++) {
             Certificate certificate = certificates.get(index);
             RefusalCode code = codes[index];
@@ -82,16 +83,14 @@ final class SubmissionVerifier {
             } else if (code != null) {
                 refusals[index] = Outcome.fromRefusal(code);
             } else {
-                voterMasks[index] = getVoterMask(
-                        certificate,
-                        Objects.requireNonNull(
-                                committeesById.get(certificate.spend().committeeId())));
+                voters[index] = certificate.findVoters(Objects.requireNonNull(
+                        committeesById.get(certificate.spend().committeeId())));
             }
         }
         List<SignedSpend> spends =
                 certificates.stream().map(Certificate::signedSpend).toList();
         return new Verified(
-                new Command.SettleCertificates(bundle.encoded(), spends, voterMasks, /* isFromAcquirer= */ false),
+                new Command.SettleCertificates(bundle.encoded(), spends, voters, /* isFromAcquirer= */ false),
                 refusals,
                 certificates);
     }
@@ -145,14 +144,5 @@ final class SubmissionVerifier {
                     Operation.RegisterCommittee _,
                     Operation.RetireCommittee _ -> false;
         };
-    }
-
-    private static int getVoterMask(Certificate certificate, Committee committee) {
-        int voterMask = 0;
-        for (Vote vote : certificate.votes()) {
-            int memberIndex = committee.operators().indexOf(vote.operator());
-            voterMask |= memberIndex >= 0 && vote.verify() ? 1 << memberIndex : 0;
-        }
-        return voterMask;
     }
 }

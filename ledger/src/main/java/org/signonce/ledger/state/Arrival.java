@@ -1,5 +1,6 @@
 package org.signonce.ledger.state;
 
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 
 /** One certificate of the command that is being applied at {@code logPosition}. */
@@ -8,8 +9,8 @@ record Arrival(Command.SettleCertificates command, long logPosition, int index) 
         return command.spends().get(index).spend();
     }
 
-    int getVoterMask() {
-        return command.voterMasks()[index];
+    MemberSet getVoters() {
+        return command.voters()[index];
     }
 
     /** A gateway takes a spend to another key's account only from a merchant with a credential. */

@@ -7,6 +7,7 @@ import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.Operation;
@@ -115,10 +116,11 @@ public sealed interface Command extends Encodable {
      * A bundle whose signatures have been verified.
      *
      * @param spends the decoded spends of {@code encodedBundle}
-     * @param voterMasks for each certificate, the members with a valid vote, or 0 if it failed verification
+     * @param voters for each certificate, the members with a valid vote, or none if it failed verification
      * @param isFromAcquirer whether an authenticated gateway submitted the bundle
      */
-    record SettleCertificates(byte[] encodedBundle, List<SignedSpend> spends, int[] voterMasks, boolean isFromAcquirer)
+    record SettleCertificates(
+            byte[] encodedBundle, List<SignedSpend> spends, MemberSet[] voters, boolean isFromAcquirer)
             implements Command {
         private static final int TAG = 2;
         private static final int ACQUIRER_TAG = 10;
@@ -127,13 +129,13 @@ public sealed interface Command extends Encodable {
             byte[] encodedBundle = readPayload(reader);
             List<SignedSpend> spends =
                     CertificateBundle.readSpends(new ByteReader(reader.getNetworkId(), encodedBundle));
-            int[] voterMasks = new int[spends.size()];
-            Arrays.setAll(voterMasks, _ -> SnapshotParts.readInt(reader));
-            return new SettleCertificates(encodedBundle, spends, voterMasks, isFromAcquirer);
+            MemberSet[] voters = new MemberSet[spends.size()];
+            Arrays.setAll(voters, _ -> MemberSet.readFrom(reader));
+            return new SettleCertificates(encodedBundle, spends, voters, isFromAcquirer);
         }
 
         public SettleCertificates markFromAcquirer() {
-            return new SettleCertificates(encodedBundle, spends, voterMasks, true);
+            return new SettleCertificates(encodedBundle, spends, voters, true);
         }
 
         /** Returns the certificates of the bundle that an encoded {@code SettleCertificates} command holds. */
@@ -151,8 +153,8 @@ public sealed interface Command extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(isFromAcquirer ? ACQUIRER_TAG : TAG).writeBytes(encodedBundle);
-            for (int voterMask : voterMasks) {
-                writer.writeVarint(voterMask);
+            for (MemberSet members : voters) {
+                writer.write(members);
             }
         }
     }

@@ -1,6 +1,7 @@
 package org.signonce.ledger.state;
 
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteWriter;
@@ -22,9 +23,8 @@ final class Entries {
         output.writeVarint(scratch.size()).writeRaw(scratch.getBuffer(), 0, scratch.size());
     }
 
-    static Encodable encodeSpend(Outcome outcome, int voterMask, Spend spend) {
-        return writer ->
-                writer.writeByte(1).write(outcome).writeVarint(voterMask).write(spend);
+    static Encodable encodeSpend(Outcome outcome, MemberSet voters, Spend spend) {
+        return writer -> writer.writeByte(1).write(outcome).write(voters).write(spend);
     }
 
     static Encodable encodeIssue(Hash operationId, PublicKey account, long amount) {

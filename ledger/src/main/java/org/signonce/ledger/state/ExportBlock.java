@@ -42,7 +42,7 @@ public record ExportBlock(int entryBytes, long logPosition, byte[] data) impleme
                         Spend spend = command.spends().get(index).spend();
                         Outcome outcome = Outcome.fromId(data[index]);
                         Entries.writeFramed(
-                                output, scratch, Entries.encodeSpend(outcome, command.voterMasks()[index], spend));
+                                output, scratch, Entries.encodeSpend(outcome, command.voters()[index], spend));
                     }
                 }
             }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.LongTable;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
@@ -88,7 +89,9 @@ public final class PartitionState {
         }
         return !isActive
                 && (operation instanceof Operation.RegisterAcquirer
-                        || operation instanceof Operation.RotateReversalKey);
+                        || operation instanceof Operation.RotateReversalKey
+                        || (operation instanceof Operation.RegisterCommittee(Committee committee)
+                                && !committee.fitsNarrowFormat()));
     }
 
     public PartitionView getView() {

@@ -76,6 +76,10 @@ public final class PartitionView {
                 data.locks().getQueuedReclaimCount());
     }
 
+    public long getLiveLockCount() {
+        return data.locks().getLiveCount();
+    }
+
     public AccountStatus getAccount(PublicKey account) {
         return new AccountStatus(
                 data.accounts().getBalance(account),

@@ -55,7 +55,7 @@ final class Settlement {
         List<Decision> decisions = new ArrayList<>(command.spends().size());
         byte[] outcomeIds = new byte[command.spends().size()];
         for (int index = 0; index < outcomeIds.length; index++) {
-            if (command.voterMasks()[index] != 0) {
+            if (!command.voters()[index].isEmpty()) {
                 decisions.add(settleCertificate(new Arrival(command, logPosition, index), outcomeIds));
             }
         }
@@ -113,7 +113,7 @@ final class Settlement {
     private void addSpendEntry(Arrival arrival, Decision decision, byte[] outcomeIds) {
         certificateCount++;
         outcomeIds[arrival.index()] = (byte) decision.outcome().getId();
-        batch.addEntry(Entries.encodeSpend(decision.outcome(), arrival.getVoterMask(), arrival.getSpend()));
+        batch.addEntry(Entries.encodeSpend(decision.outcome(), arrival.getVoters(), arrival.getSpend()));
     }
 
     private static boolean areAllLive(List<LockEntry> locks) {

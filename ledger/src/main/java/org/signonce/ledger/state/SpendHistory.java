@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -30,13 +31,22 @@ final class SpendHistory {
     /**
      * One input of a settled spend, and the certificate's location in the log.
      *
-     * @param voterMask the members with a valid vote in the certificate, or 0 under rules version 1
+     * @param voters the members with a valid vote in the certificate, or none under rules version 1
      */
     record SpentRange(
-            Hash spendId, long offset, long amount, Decision decision, long logPosition, int bundleIndex, int voterMask)
+            Hash spendId,
+            long offset,
+            long amount,
+            Decision decision,
+            long logPosition,
+            int bundleIndex,
+            MemberSet voters)
             implements Encodable {
         /** The mask shares a varint with the index, so a record of the first release decodes with a mask of 0. */
         private static final int BUNDLE_INDEX_BITS = 16;
+
+        /** Set in the index if the mask has more than 31 bits, and follows in a field of its own. */
+        private static final int SEPARATE_MASK_FLAG = 1 << (BUNDLE_INDEX_BITS - 1);
 
         static SpentRange readFrom(ByteReader reader) {
             Hash spendId = Hash.readFrom(reader);
@@ -51,8 +61,10 @@ final class SpendHistory {
                     amount,
                     decision,
                     logPosition,
-                    (int) (indexAndMask & ((1 << BUNDLE_INDEX_BITS) - 1)),
-                    Math.toIntExact(indexAndMask >>> BUNDLE_INDEX_BITS));
+                    (int) (indexAndMask & (SEPARATE_MASK_FLAG - 1)),
+                    (indexAndMask & SEPARATE_MASK_FLAG) == 0
+                            ? new MemberSet(indexAndMask >>> BUNDLE_INDEX_BITS)
+                            : MemberSet.readFrom(reader));
         }
 
         long end() {
@@ -62,7 +74,12 @@ final class SpendHistory {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.write(spendId).writeVarint(offset).writeVarint(amount).write(decision);
-            writer.writeVarint(logPosition).writeVarint(((long) voterMask << BUNDLE_INDEX_BITS) | bundleIndex);
+            writer.writeVarint(logPosition);
+            if ((voters.bits() & Integer.MAX_VALUE) == voters.bits()) {
+                writer.writeVarint((voters.bits() << BUNDLE_INDEX_BITS) | bundleIndex);
+            } else {
+                writer.writeVarint(SEPARATE_MASK_FLAG | bundleIndex).write(voters);
+            }
         }
     }
 

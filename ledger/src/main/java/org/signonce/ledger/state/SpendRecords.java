@@ -10,6 +10,7 @@ import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
@@ -98,15 +99,15 @@ final class SpendRecords {
             return conflicts;
         }
         List<SpendHistory.SpentRange> completed = new ArrayList<>(conflicts);
-        int remainingVoterMask = arrival.getVoterMask();
+        MemberSet remainingVoters = arrival.getVoters();
         for (SpendHistory.SpentRange conflict : conflicts) {
-            remainingVoterMask &= ~conflict.voterMask();
+            remainingVoters = remainingVoters.subtract(conflict.voters());
         }
-        for (int index = 0; index < inputLocks.size() && remainingVoterMask != 0; index++) {
+        for (int index = 0; index < inputLocks.size() && !remainingVoters.isEmpty(); index++) {
             Input input = arrival.getSpend().inputs().get(index);
             for (SpendHistory.SpentRange record : findOverlaps(inputLocks.get(index), input, Integer.MAX_VALUE)) {
-                if ((record.voterMask() & remainingVoterMask) != 0) {
-                    remainingVoterMask &= ~record.voterMask();
+                if (record.voters().intersects(remainingVoters)) {
+                    remainingVoters = remainingVoters.subtract(record.voters());
                     completed.add(record);
                 }
             }
@@ -182,15 +183,9 @@ final class SpendRecords {
     private void consumeRange(Arrival arrival, LockEntry lock, Input range, Decision decision) {
         Spend spend = arrival.getSpend();
         // The history file of the first release has no masks, and a replay of its log must lead to the same decisions.
-        int voterMask = batch.isVersion2() ? arrival.getVoterMask() : 0;
+        MemberSet voters = batch.isVersion2() ? arrival.getVoters() : MemberSet.EMPTY;
         SpendHistory.SpentRange record = new SpendHistory.SpentRange(
-                spend.id(),
-                range.offset(),
-                range.amount(),
-                decision,
-                arrival.logPosition(),
-                arrival.index(),
-                voterMask);
+                spend.id(), range.offset(), range.amount(), decision, arrival.logPosition(), arrival.index(), voters);
         boolean isRightmost = range.offset() >= lock.spentCoins().ranges().getHighestEnd();
         locks.spend(lock, range, spendHistory.add(lock.historyCursor(), record, isRightmost));
         spendFeed.add(spend, range, lock.terms());

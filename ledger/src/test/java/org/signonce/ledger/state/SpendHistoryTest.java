@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
@@ -51,7 +52,7 @@ class SpendHistoryTest {
                     new Decision(Outcome.SETTLED, 1),
                     1,
                     index,
-                    Integer.MAX_VALUE);
+                    MemberSet.ofAll(1 + index % MemberSet.CAPACITY));
             cursor = spends.add(cursor, range, index > highestIndex);
             highestIndex = Math.max(highestIndex, index);
         }

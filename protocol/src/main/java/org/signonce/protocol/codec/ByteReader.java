@@ -145,6 +145,14 @@ public final class ByteReader {
         return copySince(advance(length));
     }
 
+    /** Skips the next {@code length} bytes if they equal those that were read at {@code startPosition}. */
+    public boolean skipIfRepeated(int startPosition, int length) {
+        boolean isRepeated = length <= getRemaining()
+                && Arrays.equals(buffer, startPosition, startPosition + length, buffer, position, position + length);
+        position += isRepeated ? length : 0;
+        return isRepeated;
+    }
+
     public void skip(int length) {
         advance(length);
     }

@@ -36,6 +36,7 @@ import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.ReversalStatus;
@@ -269,7 +270,11 @@ public final class LedgerClient {
 
     /** Asks one partition, whose copy of the registry is complete up to the last batch. */
     public void getRegistry(int partition, Consumer<CallResult<Registry>> callback) {
-        caller.call(partition, LedgerMethods.GET_REGISTRY, Empty.INSTANCE, callback);
+        getRegistryDetails(partition, result -> callback.accept(result.map(RegistryDetails::registry)));
+    }
+
+    public void getRegistryDetails(int partition, Consumer<CallResult<RegistryDetails>> callback) {
+        caller.call(partition, LedgerMethods.GET_REGISTRY_DETAILS, Empty.INSTANCE, callback);
     }
 
     public void getBond(PublicKey operator, Consumer<CallResult<BondStatus>> callback) {

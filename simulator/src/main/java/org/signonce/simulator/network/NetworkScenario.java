@@ -27,6 +27,8 @@ public record NetworkScenario(Operators operators, Settings settings, List<Fault
         {5, 7}, {5, 7}, {5, 7}, {5, 7}, {3, 5}, {3, 5}, {3, 5}, {2, 3}, {3, 4}, {4, 5}
     };
 
+    private static final int[][] WIDE_QUORUMS = {{18, 30}, {36, 60}, {39, 64}};
+
     public enum Behavior {
         HONEST,
         /** Votes for every spend. */
@@ -43,8 +45,8 @@ public record NetworkScenario(Operators operators, Settings settings, List<Fault
      */
     public record Operators(
             int threshold, int committeeSize, int committeeCount, int colluderCount, Behavior behavior) {
-        static Operators draw(RandomGenerator random) {
-            int[] quorum = QUORUMS[random.nextInt(QUORUMS.length)];
+        static Operators draw(RandomGenerator random, int[][] quorums) {
+            int[] quorum = quorums[random.nextInt(quorums.length)];
             int overlap = 2 * quorum[0] - quorum[1];
             int colluderCount = switch (random.nextInt(6)) {
                 case 0, 1 -> 0;
@@ -121,9 +123,17 @@ public record NetworkScenario(Operators operators, Settings settings, List<Fault
     }
 
     static NetworkScenario draw(RandomGenerator random) {
+        return drawWithQuorums(random, QUORUMS);
+    }
+
+    static NetworkScenario drawWide(RandomGenerator random) {
+        return drawWithQuorums(random, WIDE_QUORUMS);
+    }
+
+    private static NetworkScenario drawWithQuorums(RandomGenerator random, int[][] quorums) {
         double faultShare = random.nextInt(8) == 0 ? 0 : random.nextDouble(0.2, 1);
         return new NetworkScenario(
-                Operators.draw(random),
+                Operators.draw(random, quorums),
                 Settings.draw(random),
                 Arrays.stream(FaultKind.values())
                         .filter(_ -> random.nextDouble() < faultShare)

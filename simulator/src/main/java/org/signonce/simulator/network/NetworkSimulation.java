@@ -69,6 +69,11 @@ public final class NetworkSimulation {
         return runModified(seed, _ -> {});
     }
 
+    /** Like {@link #runSeed}, with committees of 30 to 64 operators. */
+    public static Map<String, Long> runWideSeed(long seed) {
+        return runScenario(seed, NetworkScenario::drawWide, _ -> {});
+    }
+
     /** Like {@link #runSeed}, but first lets {@code modification} add observers or defects. */
     public static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
         return runScenario(seed, NetworkScenario::draw, modification);

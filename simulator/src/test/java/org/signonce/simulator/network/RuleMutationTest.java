@@ -29,6 +29,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
@@ -239,11 +240,16 @@ class RuleMutationTest {
                 .getNetwork()
                 .dropMessages(message -> message.hasMethod(WatchtowerMethods.READ_FEED)
                         && message.source().organization().equals(Testbed.ACQUIRER));
-        rewriteResponses(
-                testbed,
-                LedgerMethods.GET_REGISTRY,
-                registry -> new Registry(
-                        registry.committees(), registry.retiredCommitteeIds(), registry.joinedOperators(), List.of()));
+        rewriteResponses(testbed, LedgerMethods.GET_REGISTRY_DETAILS, details -> {
+            Registry registry = details.registry();
+            return new RegistryDetails(
+                    new Registry(
+                            registry.committees(),
+                            registry.retiredCommitteeIds(),
+                            registry.joinedOperators(),
+                            List.of()),
+                    details.migrations());
+        });
     }
 
     /** A wallet then cannot recover a tap that no terminal stored. */

@@ -13,6 +13,7 @@ import org.signonce.checker.history.SenderKind;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
@@ -87,54 +88,55 @@ final class Attacker {
         return context.getDirectory().findCommittee(committeeId).orElseThrow();
     }
 
-    /** Returns the mask of the members that the workload runs with one of {@code behaviors}. */
-    int getBehaviorMask(Committee committee, OperatorSpec.Behavior... behaviors) {
-        int mask = 0;
+    /** Returns the members that the workload runs with one of {@code behaviors}. */
+    MemberSet getMembersWithBehavior(Committee committee, OperatorSpec.Behavior... behaviors) {
+        MemberSet members = MemberSet.EMPTY;
         for (OperatorSpec spec : context.getWorkload().operators()) {
             int memberIndex = committee.operators().indexOf(spec.getOperatorKey(context.getDirectory()));
             if (memberIndex >= 0 && List.of(behaviors).contains(spec.behavior())) {
-                mask |= 1 << memberIndex;
+                members = members.with(memberIndex);
             }
         }
-        return mask;
+        return members;
     }
 
-    /** Returns the mask of the members that follow the protocol. */
-    int getHonestMask(int committeeId) {
+    /** Returns the members that follow the protocol. */
+    MemberSet getHonestMembers(int committeeId) {
         Committee committee = getCommittee(committeeId);
-        return (int) ((1L << committee.size()) - 1) & ~getBehaviorMask(committee, OperatorSpec.Behavior.values());
+        return committee.getMembers().subtract(getMembersWithBehavior(committee, OperatorSpec.Behavior.values()));
     }
 
-    /** Returns the mask of the members that give a valid vote in time for a spend without a conflict. */
-    int getResponsiveMask(int committeeId) {
-        return getHonestMask(committeeId)
-                | getBehaviorMask(getCommittee(committeeId), OperatorSpec.Behavior.EQUIVOCATING);
+    /** Returns the members that give a valid vote in time for a spend without a conflict. */
+    MemberSet getResponsiveMembers(int committeeId) {
+        return getHonestMembers(committeeId)
+                .union(getMembersWithBehavior(getCommittee(committeeId), OperatorSpec.Behavior.EQUIVOCATING));
     }
 
     /**
      * Returns the equivocators and as few honest members as complete a quorum, starting at a random one. It takes no
-     * honest member of {@code excludedMask}, so the result may be smaller than a quorum.
+     * honest member of {@code excludedMembers}, so the result may be smaller than a quorum.
      */
-    int chooseMinimalQuorum(int committeeId, int excludedMask) {
+    MemberSet chooseMinimalQuorum(int committeeId, MemberSet excludedMembers) {
         Committee committee = getCommittee(committeeId);
-        int mask = getBehaviorMask(committee, OperatorSpec.Behavior.EQUIVOCATING);
-        int candidateMask = getHonestMask(committeeId) & ~excludedMask;
+        MemberSet members = getMembersWithBehavior(committee, OperatorSpec.Behavior.EQUIVOCATING);
+        MemberSet candidateMembers = getHonestMembers(committeeId).subtract(excludedMembers);
         int firstMember = random.nextInt(committee.size());
-        for (int step = 0; step < committee.size() && Integer.bitCount(mask) < committee.threshold(); step++) {
-            mask |= candidateMask & (1 << ((firstMember + step) % committee.size()));
+        for (int step = 0; step < committee.size() && members.size() < committee.threshold(); step++) {
+            members = members.union(candidateMembers.intersect(MemberSet.of((firstMember + step) % committee.size())));
         }
-        return mask;
+        return members;
     }
 
-    /** Returns the mask of the members that give a valid vote, however late. */
-    int getVotingMask(int committeeId) {
-        return getResponsiveMask(committeeId) | getBehaviorMask(getCommittee(committeeId), OperatorSpec.Behavior.SLOW);
+    /** Returns the members that give a valid vote, however late. */
+    MemberSet getVotingMembers(int committeeId) {
+        return getResponsiveMembers(committeeId)
+                .union(getMembersWithBehavior(getCommittee(committeeId), OperatorSpec.Behavior.SLOW));
     }
 
-    /** Asks the members in {@code askedMask} for their votes on {@code payment}, which no receiver sees. */
-    CertificateBuilder collectVotes(Payment payment, int askedMask) throws InterruptedException {
+    /** Asks the members in {@code askedMembers} for their votes on {@code payment}, which no receiver sees. */
+    CertificateBuilder collectVotes(Payment payment, MemberSet askedMembers) throws InterruptedException {
         var builder =
-                new CertificateBuilder(payment, getCommittee(payment.spend().committeeId()), askedMask);
+                new CertificateBuilder(payment, getCommittee(payment.spend().committeeId()), askedMembers);
         voteCollector.collectAllAnswers(List.of(builder), VOTE_TIMEOUT);
         return builder;
     }
@@ -180,14 +182,14 @@ final class Attacker {
                 networkId, networkId.hash(new Domain("bench/cheater"), secret), context.getKeyRange(), count);
     }
 
-    /** Signs a new payment of {@code coins} to the merchant, to be sent to the members in {@code askedMask}. */
-    CertificateBuilder createBuilder(Coins coins, int askedMask) {
-        return new CertificateBuilder(terminal.signPayment(coins), getCommittee(coins.getCommitteeId()), askedMask);
+    /** Signs a new payment of {@code coins} to the merchant, to be sent to the members in {@code askedMembers}. */
+    CertificateBuilder createBuilder(Coins coins, MemberSet askedMembers) {
+        return new CertificateBuilder(terminal.signPayment(coins), getCommittee(coins.getCommitteeId()), askedMembers);
     }
 
     CertificateBuilder createResponsiveBuilder(Payment payment) {
         int committeeId = payment.spend().committeeId();
-        return new CertificateBuilder(payment, getCommittee(committeeId), getResponsiveMask(committeeId));
+        return new CertificateBuilder(payment, getCommittee(committeeId), getResponsiveMembers(committeeId));
     }
 
     /** Pays honestly from coins that the attack must have left usable. */
@@ -235,7 +237,7 @@ final class Attacker {
             Decision decision = decisions.get(index);
             byte[] spend = builder.getPayment().spend().encode();
             if (builder.hasQuorum() && !decision.outcome().isRefusal()) {
-                history.recordCertificate(spend, builder.getVoterMask(), shownTimeMillis);
+                history.recordCertificate(spend, builder.getVoters().bits(), shownTimeMillis);
             }
             history.recordSpendReceipt(
                     spend, decision.height(), decision.outcome().isRefusal(), receiptTimeMillis);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.crypto.PublicKey;
@@ -12,15 +13,15 @@ import org.signonce.protocol.crypto.PublicKey;
 final class CertificateBuilder {
     private final Payment payment;
     private final Committee committee;
-    private final int askedMask;
+    private final MemberSet askedMembers;
     private final List<Vote> votes = new ArrayList<>();
-    private int voterMask;
-    private int conflictMask;
+    private MemberSet voters = MemberSet.EMPTY;
+    private MemberSet conflictMembers = MemberSet.EMPTY;
 
-    CertificateBuilder(Payment payment, Committee committee, int askedMask) {
+    CertificateBuilder(Payment payment, Committee committee, MemberSet askedMembers) {
         this.payment = payment;
         this.committee = committee;
-        this.askedMask = askedMask;
+        this.askedMembers = askedMembers;
     }
 
     Payment getPayment() {
@@ -32,44 +33,37 @@ final class CertificateBuilder {
     }
 
     /** Returns the members that were to be asked and have given neither a valid vote nor a conflict refusal. */
-    int getUnansweredMask() {
-        return askedMask & ~voterMask & ~conflictMask;
+    MemberSet getUnansweredMembers() {
+        return askedMembers.subtract(voters).subtract(conflictMembers);
     }
 
-    int getVoterMask() {
-        return voterMask;
+    MemberSet getVoters() {
+        return voters;
     }
 
-    int getConflictMask() {
-        return conflictMask;
+    MemberSet getConflictMembers() {
+        return conflictMembers;
     }
 
     boolean hasQuorum() {
-        return Integer.bitCount(voterMask) >= committee.threshold();
+        return voters.size() >= committee.threshold();
     }
 
     /** {@code vote} must be verified. */
     void addVote(Vote vote) {
         votes.add(vote);
-        voterMask |= getMemberBit(vote.operator());
+        voters = voters.with(committee.operators().indexOf(vote.operator()));
     }
 
     void addConflict(PublicKey operator) {
-        conflictMask |= getMemberBit(operator);
+        conflictMembers = conflictMembers.with(committee.operators().indexOf(operator));
     }
 
     Certificate toCertificate() {
         return new Certificate(payment.signedSpend(), votes);
     }
 
-    /** Returns the operators of the members in {@code mask}. */
-    List<PublicKey> listOperators(int mask) {
-        return committee.operators().stream()
-                .filter(operator -> (getMemberBit(operator) & mask) != 0)
-                .toList();
-    }
-
-    private int getMemberBit(PublicKey operator) {
-        return 1 << committee.operators().indexOf(operator);
+    List<PublicKey> listOperators(MemberSet members) {
+        return members.stream().mapToObj(committee.operators()::get).toList();
     }
 }

@@ -2,6 +2,7 @@ package org.signonce.testkit.adversary;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.testkit.workload.CheatingSpec;
@@ -42,13 +43,13 @@ final class CoinReuseScenario extends PeriodicScenario {
         // The ledger closes a fully spent lock, and guarantors may then forget it. Otherwise one coin is settled.
         boolean spendsWholeLock = random.nextBoolean();
         Coins settled = spendsWholeLock ? wholeLock : wholeLock.withRange(random.nextLong(wholeLock.amount()), 1);
-        int firstMask = attacker.chooseMinimalQuorum(wholeLock.getCommitteeId(), 0);
-        CertificateBuilder first = attacker.collectVotes(attacker.signToOwner(settled), firstMask);
+        MemberSet firstMembers = attacker.chooseMinimalQuorum(wholeLock.getCommitteeId(), MemberSet.EMPTY);
+        CertificateBuilder first = attacker.collectVotes(attacker.signToOwner(settled), firstMembers);
         Payment payment = attacker.getTerminal().signPayment(wholeLock);
         // A guarantor that has voted before the settlement must not return that vote again afterwards.
         boolean collectsVotesFirst = random.nextBoolean();
         if (collectsVotesFirst) {
-            attacker.collectVotes(payment, attacker.getVotingMask(wholeLock.getCommitteeId()));
+            attacker.collectVotes(payment, attacker.getVotingMembers(wholeLock.getCommitteeId()));
         }
         if (attacker.submitToLedger(List.of(first)).getFirst().outcome().isRefusal()) {
             return;

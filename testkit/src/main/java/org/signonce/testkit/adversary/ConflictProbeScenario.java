@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.testkit.report.FaultEvent;
 import org.signonce.testkit.workload.CheatingSpec;
@@ -22,7 +23,7 @@ final class ConflictProbeScenario extends PeriodicScenario {
     private static final int MAX_RETAINED_ROUNDS = 50_000;
     private static final int PROBES_PER_CALL = 256;
 
-    private record SignedCoins(Coins coins, int voterMask) {}
+    private record SignedCoins(Coins coins, MemberSet voters) {}
 
     private record Round(long timeMillis, List<SignedCoins> signed) {}
 
@@ -70,12 +71,12 @@ final class ConflictProbeScenario extends PeriodicScenario {
             long timeMillis = System.currentTimeMillis();
             List<Coins> coinsList = pool.allocateCoins(attemptCount);
             List<CertificateBuilder> builders = coinsList.stream()
-                    .map(coins -> attacker.createBuilder(coins, attacker.getHonestMask(coins.getCommitteeId())))
+                    .map(coins -> attacker.createBuilder(coins, attacker.getHonestMembers(coins.getCommitteeId())))
                     .toList();
             attacker.getVoteCollector().collectVotes(builders);
             List<SignedCoins> signed = IntStream.range(0, attemptCount)
                     .mapToObj(index -> new SignedCoins(
-                            coinsList.get(index), builders.get(index).getVoterMask()))
+                            coinsList.get(index), builders.get(index).getVoters()))
                     .toList();
             retainRound(new Round(timeMillis, signed));
             Thread.sleep(spec.delayMillis());
@@ -115,20 +116,22 @@ final class ConflictProbeScenario extends PeriodicScenario {
 
         private void sendProbes(List<SignedCoins> signed) throws InterruptedException {
             List<CertificateBuilder> probes = signed.stream()
-                    .map(original -> attacker.createBuilder(drawOverlap(original.coins()), original.voterMask()))
+                    .map(original -> attacker.createBuilder(drawOverlap(original.coins()), original.voters()))
                     .toList();
             attacker.getVoteCollector().collectAllAnswers(probes, PROBE_TIMEOUT);
             for (CertificateBuilder probe : probes) {
                 byte[] spend = probe.getPayment().spend().encode();
-                int answeredMask = probe.getVoterMask() | probe.getConflictMask();
-                List<PublicKey> voters = probe.listOperators(probe.getVoterMask());
-                for (PublicKey operator : probe.listOperators(answeredMask)) {
+                MemberSet answeredMembers = probe.getVoters().union(probe.getConflictMembers());
+                List<PublicKey> voters = probe.listOperators(probe.getVoters());
+                for (PublicKey operator : probe.listOperators(answeredMembers)) {
                     attacker.getHistory()
                             .recordProbe(
                                     spend, operator.encode(), voters.contains(operator), System.currentTimeMillis());
                 }
-                attacker.addCount("conflict_probes", Integer.bitCount(answeredMask));
-                attacker.addCount("conflict_probes.unanswered", Integer.bitCount(probe.getUnansweredMask()));
+                attacker.addCount("conflict_probes", answeredMembers.size());
+                attacker.addCount(
+                        "conflict_probes.unanswered",
+                        probe.getUnansweredMembers().size());
             }
         }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.testkit.adversary.TargetTerminal.Purchase;
@@ -119,19 +120,19 @@ final class DoubleSpendScenario extends PeriodicScenario {
         }
 
         private Attempt collectBothCertificates(Payment first, Payment second) throws InterruptedException {
-            int firstMask = attacker.chooseMinimalQuorum(first.spend().committeeId(), 0);
-            return new Attempt(attacker.collectVotes(first, firstMask), collectAllVotes(second));
+            MemberSet firstMembers = attacker.chooseMinimalQuorum(first.spend().committeeId(), MemberSet.EMPTY);
+            return new Attempt(attacker.collectVotes(first, firstMembers), collectAllVotes(second));
         }
 
         private CertificateBuilder collectAllVotes(Payment payment) throws InterruptedException {
             return attacker.collectVotes(
-                    payment, attacker.getVotingMask(payment.spend().committeeId()));
+                    payment, attacker.getVotingMembers(payment.spend().committeeId()));
         }
 
         /** Tries to reach the ledger with a spend to the owner while the merchant's certificate is in an outbox. */
         private CertificateBuilder settleToOwner(Coins coins) throws InterruptedException {
             CertificateBuilder builder = attacker.collectVotes(
-                    attacker.signToOwner(coins), attacker.getResponsiveMask(coins.getCommitteeId()));
+                    attacker.signToOwner(coins), attacker.getResponsiveMembers(coins.getCommitteeId()));
             attacker.submitToLedger(List.of(builder));
             return builder;
         }

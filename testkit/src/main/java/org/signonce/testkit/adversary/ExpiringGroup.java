@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.signonce.checker.history.SenderKind;
 import org.signonce.client.terminal.TapResult;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
@@ -104,9 +105,8 @@ final class ExpiringGroup {
         List<CertificateBuilder> builders = new ArrayList<>();
         for (int index = 0; index < ACTIVE_LOCK_COUNT; index++) {
             Coins coins = allocateCoins();
-            for (int mask = attacker.getHonestMask(coins.getCommitteeId()); mask != 0; mask &= mask - 1) {
-                builders.add(attacker.createBuilder(coins, Integer.lowestOneBit(mask)));
-            }
+            attacker.getHonestMembers(coins.getCommitteeId()).stream()
+                    .forEach(member -> builders.add(attacker.createBuilder(coins, MemberSet.of(member))));
         }
         attacker.getVoteCollector().collectVotes(builders);
         attacker.addCount("fallback.stranded_ranges", ACTIVE_LOCK_COUNT);

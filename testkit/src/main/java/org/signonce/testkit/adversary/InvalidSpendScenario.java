@@ -138,9 +138,9 @@ final class InvalidSpendScenario extends PeriodicScenario {
         private void sendEverywhere(Flaw flaw, Payment payment) throws InterruptedException {
             int committeeId = payment.spend().committeeId();
             CertificateBuilder builder = new CertificateBuilder(
-                    payment, attacker.getCommittee(committeeId), attacker.getHonestMask(committeeId));
+                    payment, attacker.getCommittee(committeeId), attacker.getHonestMembers(committeeId));
             attacker.getVoteCollector().collectVotes(List.of(builder));
-            recordAnswer(flaw, "a guarantor", builder.getVoterMask() != 0);
+            recordAnswer(flaw, "a guarantor", !builder.getVoters().isEmpty());
             sendToGateway(flaw, payment, payment.spend().amount());
         }
 
@@ -175,7 +175,7 @@ final class InvalidSpendScenario extends PeriodicScenario {
         /** Accuses an honest operator with one genuine vote and a forged one, and with one genuine vote twice. */
         private void submitForgedEvidence(Coins coins) throws InterruptedException {
             CertificateBuilder builder = collectHonestVotes(coins);
-            if (builder.getVoterMask() == 0) {
+            if (builder.getVoters().isEmpty()) {
                 return;
             }
             Spend spend = builder.getPayment().spend();
@@ -204,7 +204,8 @@ final class InvalidSpendScenario extends PeriodicScenario {
         }
 
         private CertificateBuilder collectHonestVotes(Coins coins) throws InterruptedException {
-            CertificateBuilder builder = attacker.createBuilder(coins, attacker.getHonestMask(coins.getCommitteeId()));
+            CertificateBuilder builder =
+                    attacker.createBuilder(coins, attacker.getHonestMembers(coins.getCommitteeId()));
             attacker.getVoteCollector().collectVotes(List.of(builder));
             return builder;
         }

@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.crypto.PublicKey;
@@ -53,23 +54,23 @@ final class PartialOverlapScenario extends PeriodicScenario {
 
     private void runAttempt(Attacker attacker, Coins group) throws InterruptedException {
         TargetTerminal terminal = attacker.getTerminal();
-        int firstMask = attacker.chooseMinimalQuorum(group.getCommitteeId(), 0);
-        int secondMask = attacker.chooseMinimalQuorum(group.getCommitteeId(), firstMask);
+        MemberSet firstMembers = attacker.chooseMinimalQuorum(group.getCommitteeId(), MemberSet.EMPTY);
+        MemberSet secondMembers = attacker.chooseMinimalQuorum(group.getCommitteeId(), firstMembers);
         Coins coins = group.withLocks(group.locks().subList(0, 1));
         long lastOffset = PAYMENT_RANGE_AMOUNT - 1;
         List<CertificateBuilder> submitted = new ArrayList<>(List.of(
-                attacker.collectVotes(attacker.signToOwner(coins.withRange(0, 1)), firstMask),
-                attacker.collectVotes(attacker.signToOwner(coins.withRange(lastOffset, 1)), secondMask)));
+                attacker.collectVotes(attacker.signToOwner(coins.withRange(0, 1)), firstMembers),
+                attacker.collectVotes(attacker.signToOwner(coins.withRange(lastOffset, 1)), secondMembers)));
         List<CertificateBuilder> payments = List.of(
-                attacker.collectVotes(terminal.signPayment(coins.withRange(0, lastOffset)), secondMask),
-                attacker.collectVotes(terminal.signPayment(coins.withRange(1, lastOffset)), firstMask));
+                attacker.collectVotes(terminal.signPayment(coins.withRange(0, lastOffset)), secondMembers),
+                attacker.collectVotes(terminal.signPayment(coins.withRange(1, lastOffset)), firstMembers));
         // If the owner is the first to submit the merchant's certificates, the acquirer must still raise their rank.
         if (attacker.getRandom().nextBoolean()) {
             submitted.addAll(payments);
         }
         Coins largeCoins = group.withLocks(group.locks().subList(1, 2)).withRange(0, LOCK_AMOUNT - 1);
-        submitted.add(attacker.collectVotes(attacker.signToOwner(largeCoins), firstMask));
-        submitted.add(attacker.collectVotes(signDilution(attacker, largeCoins), secondMask));
+        submitted.add(attacker.collectVotes(attacker.signToOwner(largeCoins), firstMembers));
+        submitted.add(attacker.collectVotes(signDilution(attacker, largeCoins), secondMembers));
 
         attacker.awaitBurst(spec.burstIntervalMillis());
         // The gateways' certificates need a round of votes and a write, so the owner's reach the ledger first.

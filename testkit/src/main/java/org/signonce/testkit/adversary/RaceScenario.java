@@ -15,6 +15,7 @@ import org.HdrHistogram.SynchronizedHistogram;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.history.SenderKind;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.testkit.adversary.TargetTerminal.Purchase;
@@ -155,16 +156,17 @@ final class RaceScenario extends PeriodicScenario {
         private List<CertificateBuilder> createBuilders(List<Integer> split, List<Purchase> contenders) {
             Committee committee = attacker.getCommittee(
                     contenders.getFirst().payment().spend().committeeId());
-            int responsiveMask = attacker.getResponsiveMask(committee.id());
+            MemberSet responsiveMembers = attacker.getResponsiveMembers(committee.id());
             int firstMember = random.nextInt(committee.size());
             int assignedCount = 0;
             List<CertificateBuilder> builders = new ArrayList<>();
             for (int index = 0; index < split.size(); index++) {
-                int mask = 0;
+                MemberSet members = MemberSet.EMPTY;
                 for (int count = 0; count < split.get(index) && assignedCount < committee.size(); count++) {
-                    mask |= 1 << ((firstMember + assignedCount++) % committee.size());
+                    members = members.with((firstMember + assignedCount++) % committee.size());
                 }
-                builders.add(new CertificateBuilder(contenders.get(index).payment(), committee, mask & responsiveMask));
+                builders.add(new CertificateBuilder(
+                        contenders.get(index).payment(), committee, members.intersect(responsiveMembers)));
             }
             return builders;
         }

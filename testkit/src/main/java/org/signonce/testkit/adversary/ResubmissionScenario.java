@@ -54,7 +54,7 @@ final class ResubmissionScenario extends PeriodicScenario {
             case UNSENT -> CompletableFuture.completedFuture(payment);
             case VOTED ->
                 CompletableFuture.completedFuture(attacker.collectVotes(
-                        payment, attacker.getResponsiveMask(payment.spend().committeeId())));
+                        payment, attacker.getResponsiveMembers(payment.spend().committeeId())));
             case IN_FLIGHT, ACCEPTED -> terminal.submitAtGateway(payment, gatewayOffset);
         };
         if (stage == Stage.ACCEPTED

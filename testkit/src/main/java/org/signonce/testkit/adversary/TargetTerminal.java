@@ -16,6 +16,7 @@ import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.terminal.TerminalObserver;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
@@ -165,14 +166,14 @@ final class TargetTerminal implements TerminalObserver {
                 Committee committee = context.getDirectory()
                         .findCommittee(payment.spend().committeeId())
                         .orElseThrow();
-                var accepted = new CertificateBuilder(payment, committee, 0);
+                var accepted = new CertificateBuilder(payment, committee, MemberSet.EMPTY);
                 outcome.certificate().votes().stream().filter(Vote::verify).forEach(accepted::addVote);
                 recordTap(
                         payment,
                         payment.spend().amount(),
                         SenderKind.CHEATING,
                         TapOutcome.ACCEPTED,
-                        accepted.getVoterMask(),
+                        accepted.getVoters().bits(),
                         System.currentTimeMillis());
             }
             return outcome;

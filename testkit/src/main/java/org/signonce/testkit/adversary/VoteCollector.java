@@ -36,7 +36,7 @@ final class VoteCollector {
     void collectVotes(List<CertificateBuilder> builders) throws InterruptedException {
         Map<PublicKey, List<CertificateBuilder>> buildersByOperator = new LinkedHashMap<>();
         for (CertificateBuilder builder : builders) {
-            for (PublicKey operator : builder.listOperators(builder.getUnansweredMask())) {
+            for (PublicKey operator : builder.listOperators(builder.getUnansweredMembers())) {
                 buildersByOperator
                         .computeIfAbsent(operator, _ -> new ArrayList<>())
                         .add(builder);
@@ -65,7 +65,8 @@ final class VoteCollector {
     void collectAllAnswers(List<CertificateBuilder> builders, Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         collectVotes(builders);
-        while (builders.stream().anyMatch(builder -> builder.getUnansweredMask() != 0)
+        while (builders.stream()
+                        .anyMatch(builder -> !builder.getUnansweredMembers().isEmpty())
                 && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(500);
             collectVotes(builders);

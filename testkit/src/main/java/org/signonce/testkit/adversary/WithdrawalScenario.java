@@ -38,7 +38,8 @@ final class WithdrawalScenario extends PeriodicScenario {
         BlockingLedgerClient ledger = attacker.getContext().getLedger();
         SigningKey merchantKey = SigningKey.generate(new SecureRandom());
         Payment payment = attacker.signToAccount(coins, merchantKey.getPublicKey());
-        CertificateBuilder builder = attacker.collectVotes(payment, attacker.getResponsiveMask(coins.getCommitteeId()));
+        CertificateBuilder builder =
+                attacker.collectVotes(payment, attacker.getResponsiveMembers(coins.getCommitteeId()));
         Decision settlement = attacker.submitToLedger(List.of(builder)).getFirst();
         if (settlement.outcome().isRefusal()) {
             return;

@@ -94,6 +94,10 @@ public final class LedgerMethods {
     public static final Method<List<Spend>, CertificateBundle> FIND_CONFLICTS =
             define(319, "find_conflicts", SPENDS, CertificateBundle.CODEC);
 
+    public static final Method<Empty, RegistryDetails> GET_REGISTRY_DETAILS =
+            define(339, "get_registry_details", Empty.CODEC, Codec.of(RegistryDetails::readFrom));
+
+    /** Returns {@link Registry#toNarrowFormat}. */
     public static final Method<Empty, Registry> GET_REGISTRY =
             define(320, "get_registry", Empty.CODEC, Codec.of(Registry::readFrom));
 

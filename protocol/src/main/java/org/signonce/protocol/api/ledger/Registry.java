@@ -38,6 +38,15 @@ public record Registry(
                 reader.readList("conviction count", MAX_COUNT, Evidence::readFrom));
     }
 
+    /** Returns this registry without the committees that do not {@linkplain Committee#fitsNarrowFormat fit the narrow format}. */
+    public Registry toNarrowFormat() {
+        return new Registry(
+                committees.stream().filter(Committee::fitsNarrowFormat).toList(),
+                retiredCommitteeIds,
+                joinedOperators,
+                convictions);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeList(committees).writeList(retiredCommitteeIds, (output, id) -> output.writeVarint(id));
