@@ -11,6 +11,7 @@ import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.guarantor.member.ExpiryService;
 import org.signonce.guarantor.member.MemberService;
 import org.signonce.guarantor.member.NodeStatus;
+import org.signonce.guarantor.member.RecordFormatGate;
 import org.signonce.guarantor.member.Replica;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.reconfiguration.Reconfigurer;
@@ -77,10 +78,13 @@ public final class GuarantorNode implements Node {
         SpendFollower follower =
                 new SpendFollower(environment, directory, operatorKey.getPublicKey(), store.getTable(), replicas);
         follower.start();
-        VoteService votes = new VoteService(environment, config, directory, operatorKey, store, replicas, follower);
+        RecordFormatGate formatGate = new RecordFormatGate(environment, replicas);
+        formatGate.start();
+        VoteService votes =
+                new VoteService(environment, config, directory, operatorKey, store, replicas, follower, formatGate);
         votes.start();
         new RecordService(environment.getNetwork(), store.getTable(), replicas).start();
-        new ExpiryService(environment, config, directory, store, replicas).start();
+        new ExpiryService(environment, config, directory, store, replicas, formatGate).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);
         checkpointer.start();
         components = new Components(store, replicas, follower, votes, checkpointer);
@@ -106,6 +110,7 @@ public final class GuarantorNode implements Node {
             status.put("map_version", nodeStatus.mapVersion());
             status.put("floor_millis", components.store().getFloorMillis());
             status.put("lock_count", components.store().getTable().countLocks(KeyRange.ALL));
+            status.put("closed_lock_count", components.store().getTable().getClosedLockCount());
             status.put("log_bytes", components.store().getLogBytes());
             status.put("replicas", nodeStatus.replicas());
         }
@@ -142,6 +147,10 @@ public final class GuarantorNode implements Node {
                 "signonce_guarantor_locks", "Locks with records.", () -> (double) table.countLocks(KeyRange.ALL));
         metrics.registerGauge(
                 "signonce_guarantor_table_bytes", "Size of the lock table.", () -> (double) table.getLiveBytes());
+        metrics.registerGauge("signonce_guarantor_max_table_bytes", "The setting max_table_bytes.", () ->
+                (double) config.maxTableBytes());
+        metrics.registerGauge("signonce_guarantor_closed_locks", "Closed locks that have not expired.", () ->
+                (double) table.getClosedLockCount());
         metrics.registerGauge("signonce_guarantor_pool_bytes", "Memory reserved for the records of locks.", () ->
                 (double) table.getReservedValueBytes());
         metrics.registerGauge(

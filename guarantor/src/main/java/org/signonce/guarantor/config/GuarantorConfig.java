@@ -16,6 +16,7 @@ import org.signonce.runtime.rpc.Network;
  * @param checkpointMinLogBytes the log size below which no checkpoint starts
  * @param checkpointBytesPerSecond the rate at which a checkpoint writes
  * @param maxUnsettledRecords how many old records of unsettled spends a node keeps before it coalesces by age alone
+ * @param maxTableBytes the size of the lock table above which a node keeps no old record of an unsettled spend
  */
 public record GuarantorConfig(
         int maxQueuedSpends,
@@ -26,12 +27,22 @@ public record GuarantorConfig(
         int pageBytes,
         long checkpointMinLogBytes,
         long checkpointBytesPerSecond,
-        long maxUnsettledRecords) {
+        long maxUnsettledRecords,
+        long maxTableBytes) {
     /** A shard that no longer signs is copied in pages this much larger, because each round trip prolongs its pause. */
     public static final int SEALED_PAGE_FACTOR = 4;
 
-    public static final GuarantorConfig DEFAULTS =
-            new GuarantorConfig(16_384, 2_000, 4_000, 4, 3_000, 256 << 10, 256L << 20, 16L << 20, 4_000_000);
+    public static final GuarantorConfig DEFAULTS = new GuarantorConfig(
+            16_384,
+            2_000,
+            4_000,
+            4,
+            3_000,
+            256 << 10,
+            256L << 20,
+            16L << 20,
+            4_000_000,
+            Runtime.getRuntime().maxMemory() / 4 * 3);
 
     public GuarantorConfig {
         Arguments.requireInRange("max_queued_spends", maxQueuedSpends, 2L * VoteRequest.MAX_PAYMENTS, 1 << 20);
@@ -43,5 +54,6 @@ public record GuarantorConfig(
         Arguments.requirePositive("checkpoint_min_log_bytes", checkpointMinLogBytes);
         Arguments.requirePositive("checkpoint_bytes_per_second", checkpointBytesPerSecond);
         Arguments.requireNonNegative("max_unsettled_records", maxUnsettledRecords);
+        Arguments.requirePositive("max_table_bytes", maxTableBytes);
     }
 }

@@ -301,7 +301,7 @@ public final class Controller {
         ShardPlanner planner = createPlanner(current);
         if (startIfPresent(OperationKind.REPAIR, planner.planRequiredMove())
                 || monitor.getStableMillis() < config.rebalanceDelayMillis()
-                || startIfPresent(OperationKind.SPLIT, planner.planHotSplit())) {
+                || startIfPresent(OperationKind.SPLIT, planner.planAutomaticSplit())) {
             return;
         }
         if (nowMillis >= nextRebalanceMillis) {

@@ -13,6 +13,7 @@ import org.signonce.protocol.Arguments;
  * @param copyBytesPerSecond the rate at which a new member copies a shard that still signs
  * @param rebalanceDelayMillis how long all nodes must be stable before shards are rebalanced or split
  * @param splitVotesPerSecond the least rate at which a shard counts as hot
+ * @param splitLockCount the least number of locks at which a shard is split for its size
  * @param maxShardsPerNode automatic splits stop at this many shards for each node
  * @param failOverToSurvivors resumes a failed shard on its two surviving members and adds the third afterwards, which
  *     takes the copy (1 to 2 s for a million locks) out of the failover. Off, because until then a lost disk and a
@@ -27,6 +28,7 @@ public record ControllerConfig(
         long copyBytesPerSecond,
         int rebalanceDelayMillis,
         int splitVotesPerSecond,
+        long splitLockCount,
         int maxShardsPerNode,
         boolean failOverToSurvivors,
         List<Integer> committeeIds) {
@@ -37,8 +39,21 @@ public record ControllerConfig(
     private static final int DEFAULT_SPLIT_VOTES_PER_SECOND =
             15_000 * Math.min(4, Runtime.getRuntime().availableProcessors());
 
-    public static final ControllerConfig DEFAULTS =
-            new ControllerConfig(3, 250, 1_500, 16L << 20, 15_000, DEFAULT_SPLIT_VOTES_PER_SECOND, 8, false, List.of());
+    /** A few seconds of copying in a failover, or a fifth of the heap at 100 bytes for each lock. */
+    private static final long DEFAULT_SPLIT_LOCK_COUNT =
+            Math.min(4_000_000, Runtime.getRuntime().maxMemory() / 500);
+
+    public static final ControllerConfig DEFAULTS = new ControllerConfig(
+            3,
+            250,
+            1_500,
+            16L << 20,
+            15_000,
+            DEFAULT_SPLIT_VOTES_PER_SECOND,
+            DEFAULT_SPLIT_LOCK_COUNT,
+            8,
+            false,
+            List.of());
 
     public ControllerConfig {
         Arguments.requireInRange("replication_factor", replicationFactor, 1, ShardConfiguration.MAX_MEMBERS);
@@ -47,6 +62,7 @@ public record ControllerConfig(
         Arguments.requirePositive("copy_bytes_per_second", copyBytesPerSecond);
         Arguments.requirePositive("rebalance_delay_millis", rebalanceDelayMillis);
         Arguments.requirePositive("split_votes_per_second", splitVotesPerSecond);
+        Arguments.requirePositive("split_lock_count", splitLockCount);
         Arguments.requirePositive("max_shards_per_node", maxShardsPerNode);
         committeeIds = List.copyOf(committeeIds);
     }

@@ -18,6 +18,8 @@ import org.signonce.protocol.KeyRange;
 record Placement(List<Shard> shards, List<String> preferredNodeIds, List<String> reserveNodeIds, int memberCount) {
     /** A shard is hot when it carries this multiple of the rate that each node would have if load were even. */
     private static final double HOT_SHARE = 1.5;
+    /** The same for locks. Shards of one node's share spread the memory and a failover's copies over all nodes. */
+    private static final double LARGE_SHARE = 1.2;
     /** One busy wallet cannot be divided, so splitting stops at shards with few locks. */
     private static final long MIN_SPLIT_LOCK_COUNT = 64;
 
@@ -78,6 +80,14 @@ record Placement(List<Shard> shards, List<String> preferredNodeIds, List<String>
                 .filter(shard -> shard.lockCount() >= MIN_SPLIT_LOCK_COUNT)
                 .filter(shard -> shard.votesPerSecond() >= Math.max((double) minVotesPerSecond, HOT_SHARE * evenRate))
                 .max(Comparator.comparingLong(Shard::votesPerSecond));
+    }
+
+    /** Returns the largest shard if it exceeds one node's share. Smaller ones would only divide the batches. */
+    Optional<Shard> findLargeShard(long minLockCount) {
+        double evenCount = shards.stream().mapToLong(Shard::lockCount).sum() / (double) preferredNodeIds.size();
+        return shards.stream()
+                .filter(shard -> shard.lockCount() >= Math.max((double) minLockCount, LARGE_SHARE * evenCount))
+                .max(Comparator.comparingLong(Shard::lockCount));
     }
 
     private Optional<Child> findReplicaMove() {

@@ -89,12 +89,13 @@ final class ShardPlanner {
         return placement.findBalancingMove().map(this::createMove);
     }
 
-    Optional<ReconfigurationPlan> planHotSplit() {
+    Optional<ReconfigurationPlan> planAutomaticSplit() {
         if (map.shards().size() >= config.maxShardsPerNode() * map.nodes().size()) {
             return Optional.empty();
         }
         return placement
                 .findHotShard(config.splitVotesPerSecond())
+                .or(() -> placement.findLargeShard(config.splitLockCount()))
                 .map(Placement.Shard::range)
                 .filter(range -> findMiddleKey(range, committeeIds) > range.start())
                 .map(range -> planSplit(getShard(range.start()), findMiddleKey(range, committeeIds)));

@@ -77,9 +77,12 @@ public final class SpendFollower {
 
     /** Returns the committees for which {@code primary} must not vote now, because it is catching up after an outage. */
     public IntPredicate getSuspendedCommittees(ShardPrimary primary) {
-        boolean isCatchingUp =
-                followersByPrimary.getOrDefault(primary, List.of()).stream().anyMatch(PartitionFollower::suspendsVotes);
-        return committeeId -> isCatchingUp && !unfollowedCommitteeIds.contains(committeeId);
+        for (PartitionFollower follower : followersByPrimary.getOrDefault(primary, List.of())) {
+            if (follower.suspendsVotes()) {
+                return committeeId -> !unfollowedCommitteeIds.contains(committeeId);
+            }
+        }
+        return _ -> false;
     }
 
     public boolean isCatchingUp() {

@@ -131,7 +131,7 @@ final class CopySession {
             passStartState = response.state();
             passBytes = 0;
         }
-        LogEntry.Locks locks = response.page().locks();
+        LogEntry.Page locks = response.page().locks();
         // Logged even if it changes nothing: the table may cover more than a replay of the log would.
         store.write(locks);
         stepLockCount += locks.lockCount();

@@ -1,64 +1,62 @@
 package org.signonce.guarantor.member;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.guarantor.config.GuarantorConfig;
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
-import org.signonce.protocol.KeyRange;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Raises the floor to the signed time of the ledger's newest batch, replicates it, and then deletes the locks below the
- * floor that all members hold. While the ledger is unreachable nothing is deleted and votes continue. The same
- * sweep finds the locks whose old records can be coalesced.
+ * Keeps a node's table small. In each round it raises the floor to the signed time of the ledger's newest batch,
+ * replicates it, and runs a {@link TableSweep}, which deletes the locks below the floor that all members hold. While the
+ * ledger is unreachable nothing is deleted and votes continue.
  */
 public final class ExpiryService {
     private static final long MIN_ROUND_INTERVAL_MILLIS = 1_000;
-    private static final int LOCKS_PER_STEP = 2_048;
-    private static final long MIN_STEP_DELAY_MILLIS = 2;
-    private static final long MAX_STEP_DELAY_MILLIS = 50;
+    /** Busy locks cannot wait for the next sweep, because they would reach their limit of records first. */
+    private static final Duration BUSY_LOCK_INTERVAL = Duration.ofSeconds(1);
 
     private final Environment environment;
+    private final GuarantorConfig config;
     private final LockStore store;
     private final ReplicaSet replicas;
     private final LedgerClient ledger;
-    private final RecordCoalescer coalescer;
+    private final LockSettler settler;
     private final int partitionCount;
     private final Duration roundInterval;
-
-    private long stepDelayMillis = MIN_STEP_DELAY_MILLIS;
-    private int stepCount;
 
     public ExpiryService(
             Environment environment,
             GuarantorConfig config,
             NetworkDirectory directory,
             LockStore store,
-            ReplicaSet replicas) {
+            ReplicaSet replicas,
+            RecordFormatGate formatGate) {
         this.environment = environment;
+        this.config = config;
         this.store = store;
         this.replicas = replicas;
         this.ledger = new LedgerClient(environment, directory);
-        this.coalescer = new RecordCoalescer(environment, config, directory, store.getTable(), replicas);
+        this.settler = new LockSettler(environment, config, directory, store, replicas, formatGate);
         this.partitionCount = directory.ledgerPartitions().size();
         this.roundInterval = Duration.ofMillis(
                 Math.max(MIN_ROUND_INTERVAL_MILLIS, directory.parameters().batchIntervalMillis()));
     }
 
     public void start() {
-        int partition = partitionCount == 0 ? -1 : environment.getRandom().nextInt(partitionCount);
-        runRound(partition);
-        coalescer.pollBusyLocks();
+        // Every partition reports the same time, and none answers with a new one while any is down.
+        runRound(partitionCount == 0 ? -1 : environment.getRandom().nextInt(partitionCount));
+        settleBusyLocks();
+        new LockAuditor(environment, store.getTable(), replicas, settler).runStep();
     }
 
     private void runRound(int partition) {
         replicas.deleteUnassignedRanges();
-        coalescer.beginSweep();
         if (partition >= 0) {
             ledger.getTimeMillis(partition, result -> {
                 if (result instanceof CallResult.Success<Long> success) {
@@ -66,25 +64,16 @@ public final class ExpiryService {
                 }
             });
         }
-        // Spreads the sweep over the interval, so that it causes no burst of work here or of queries at the ledger.
-        stepDelayMillis = Math.clamp(
-                roundInterval.toMillis()
-                        * LOCKS_PER_STEP
-                        / Math.max(1, store.getTable().countLocks(KeyRange.ALL)),
-                MIN_STEP_DELAY_MILLIS,
-                MAX_STEP_DELAY_MILLIS);
-        stepCount = 0;
-        // Every partition reports the same time, and none answers with a new one while any is down.
-        sweepReplicas(
-                new ArrayDeque<>(replicas.getReplicas()),
-                null,
-                () -> environment.schedule(getRoundDelay(), () -> runRound(partition)));
-    }
-
-    /** The step delays above the minimum count toward the interval. */
-    private Duration getRoundDelay() {
-        long spentMillis = stepCount * (stepDelayMillis - MIN_STEP_DELAY_MILLIS);
-        return Duration.ofMillis(Math.max(0, roundInterval.toMillis() - spentMillis));
+        replicas.getReplicas().stream()
+                .mapToLong(Replica::getCommittedFloorMillis)
+                .min()
+                .ifPresent(store.getTable()::removeExpiredClosedLocks);
+        long nextRoundMillis = environment.getMonotonicMillis() + roundInterval.toMillis();
+        Runnable scheduleNextRound = () -> environment.schedule(
+                Duration.ofMillis(Math.max(0, nextRoundMillis - environment.getMonotonicMillis())),
+                () -> runRound(partition));
+        new TableSweep(environment, config, store.getTable(), replicas, settler, roundInterval, scheduleNextRound)
+                .runStep();
     }
 
     private void raiseFloor(long ledgerTimeMillis) {
@@ -97,26 +86,17 @@ public final class ExpiryService {
         }
     }
 
-    private void sweepReplicas(Deque<Replica> pending, @Nullable KeyRange remainingKeys, Runnable onFinished) {
-        Replica replica = pending.peek();
-        if (replica == null) {
-            coalescer.finishSweepStep(true, onFinished);
-            return;
+    /** The timeout of a query bounds how many are outstanding. */
+    private void settleBusyLocks() {
+        List<LockKey> busyLocks = store.getTable().drainBusyLocks();
+        for (ShardConfiguration shard : replicas.listServedShards()) {
+            List<LockKey> locks = busyLocks.stream()
+                    .filter(lock -> shard.range().contains(lock.partitionKey()))
+                    .toList();
+            if (!locks.isEmpty()) {
+                settler.settleLocks(shard, locks, _ -> {});
+            }
         }
-        KeyRange nextKeys = store.getTable()
-                .sweep(
-                        remainingKeys == null ? replica.getShardId().range() : remainingKeys,
-                        replica.getCommittedFloorMillis(),
-                        LockStore.getTimeSeconds(environment),
-                        LOCKS_PER_STEP,
-                        coalescer::addSweptLock);
-        if (nextKeys == null) {
-            pending.remove();
-        }
-        stepCount++;
-        coalescer.finishSweepStep(
-                false,
-                () -> environment.schedule(
-                        Duration.ofMillis(stepDelayMillis), () -> sweepReplicas(pending, nextKeys, onFinished)));
+        environment.schedule(BUSY_LOCK_INTERVAL, this::settleBusyLocks);
     }
 }

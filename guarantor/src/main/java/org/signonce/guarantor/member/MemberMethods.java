@@ -41,6 +41,10 @@ public final class MemberMethods {
     public static final Method<ShardMap, Empty> PUBLISH_MAP =
             createMethod(117, "publish_map", ShardMap.CODEC, Empty.CODEC);
 
+    /** Succeeds once the entry is fsynced by a member that has not sealed the configuration. */
+    public static final Method<SettleRequest, Empty> SETTLE =
+            createMethod(126, "settle", Codec.of(SettleRequest::readFrom), Empty.CODEC);
+
     private MemberMethods() {}
 
     private static <Q, R> Method<Q, R> createMethod(int id, String name, Codec<Q> request, Codec<R> response) {

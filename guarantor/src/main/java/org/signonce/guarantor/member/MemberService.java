@@ -2,8 +2,10 @@ package org.signonce.guarantor.member;
 
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.Member;
+import org.signonce.guarantor.map.ShardId;
 import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.guarantor.store.RecordTable;
 import org.signonce.protocol.codec.Empty;
@@ -32,6 +34,7 @@ public final class MemberService {
         Network network = environment.getNetwork();
         network.register(MemberMethods.STATUS, (_, _, responder) -> responder.respond(replicas.getStatus()));
         network.register(MemberMethods.REPLICATE, (_, request, responder) -> handleReplicate(request, responder));
+        network.register(MemberMethods.SETTLE, (_, request, responder) -> handleSettle(request, responder));
         network.register(MemberMethods.INSPECT, (_, shard, responder) -> responder.respond(replicas.getState(shard)));
         network.register(MemberMethods.SEAL, (_, shard, responder) -> responder.respond(replicas.seal(shard)));
         network.register(MemberMethods.READ_PAGE, (_, request, responder) -> responder.respond(readPage(request)));
@@ -48,28 +51,41 @@ public final class MemberService {
     private void handleReplicate(ReplicateRequest request, Responder<Empty> responder) {
         Replica replica = replicas.findReplica(request.shardId());
         if (replica == null || replica.isSealed() || !request.members().contains(replicas.getSelf())) {
-            refuseWrite(request, responder);
+            refuseWrite(request.shardId(), responder);
             return;
         }
+        replica.raiseCommittedFloor(request.committedFloorMillis());
+        writeEntry(replica, request.entry(), responder);
+    }
+
+    private void handleSettle(SettleRequest request, Responder<Empty> responder) {
+        Replica replica = replicas.findReplica(request.shardId());
+        if (replica == null || replica.isSealed()) {
+            refuseWrite(request.shardId(), responder);
+        } else {
+            writeEntry(replica, request.entry(), responder);
+        }
+    }
+
+    private void writeEntry(Replica replica, LogEntry entry, Responder<Empty> responder) {
         if (store.getPendingBytes() > MAX_PENDING_LOG_BYTES) {
             responder.fail(ErrorCode.OVERLOADED, store.getPendingBytes() + " log bytes await fsync");
             return;
         }
-        store.write(request.entry());
-        replica.raiseCommittedFloor(request.committedFloorMillis());
+        store.write(entry);
         store.awaitDurable(() -> {
             if (replica.isSealed()) {
-                refuseWrite(request, responder);
+                refuseWrite(replica.getShardId(), responder);
             } else {
                 responder.respond(Empty.INSTANCE);
             }
         });
     }
 
-    private void refuseWrite(ReplicateRequest request, Responder<Empty> responder) {
+    private void refuseWrite(ShardId shardId, Responder<Empty> responder) {
         responder.fail(
                 ErrorCode.FAILED_PRECONDITION,
-                "%s is not an unsealed member of shard %s".formatted(replicas.getSelf(), request.shardId()));
+                "%s is not an unsealed member of shard %s".formatted(replicas.getSelf(), shardId));
     }
 
     private LockPageResponse readPage(LockPageRequest request) {

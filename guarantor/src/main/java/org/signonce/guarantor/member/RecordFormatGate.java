@@ -16,14 +16,14 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Enables mark bits once every node in the operator's shard map can read them. The members of one shard do not suffice,
- * because any other node may copy the shard later.
+ * Enables mark bits, settlement entries and closed locks once every node in the operator's shard map can read them. The
+ * members of one shard do not suffice, because any other node may copy the shard later.
  */
 public final class RecordFormatGate {
-    /** Only a node that can read mark bits serves it. Returns whether that node has enabled them. */
-    public static final Method<Empty, Boolean> GET_MARK_BIT_STATE = new Method<>(
+    /** Only a node that can read these formats serves it. Returns whether that node has enabled them. */
+    public static final Method<Empty, Boolean> GET_FORMAT_STATE = new Method<>(
             125,
-            "guarantor.get_mark_bit_state",
+            "guarantor.get_format_state",
             Access.SAME_ORGANIZATION,
             Empty.CODEC,
             new Codec<>(ByteWriter::writeBoolean, ByteReader::readBoolean));
@@ -33,7 +33,7 @@ public final class RecordFormatGate {
     private final Environment environment;
     private final ReplicaSet replicas;
     private final Set<String> capableNodeIds = new HashSet<>();
-    private boolean isMarkBitEnabled;
+    private boolean isEnabled;
 
     public RecordFormatGate(Environment environment, ReplicaSet replicas) {
         this.environment = environment;
@@ -42,12 +42,12 @@ public final class RecordFormatGate {
     }
 
     public void start() {
-        environment.getNetwork().register(GET_MARK_BIT_STATE, (_, _, responder) -> responder.respond(isMarkBitEnabled));
+        environment.getNetwork().register(GET_FORMAT_STATE, (_, _, responder) -> responder.respond(isEnabled));
         pollNodes();
     }
 
-    public boolean isMarkBitEnabled() {
-        return isMarkBitEnabled;
+    public boolean isEnabled() {
+        return isEnabled;
     }
 
     private void pollNodes() {
@@ -56,19 +56,19 @@ public final class RecordFormatGate {
             List<NodeEntry> unknownNodes = map.nodes().stream()
                     .filter(node -> !capableNodeIds.contains(node.nodeId()))
                     .toList();
-            isMarkBitEnabled |= unknownNodes.isEmpty();
+            isEnabled |= unknownNodes.isEmpty();
             unknownNodes.forEach(this::pollNode);
         }
-        if (!isMarkBitEnabled) {
+        if (!isEnabled) {
             environment.schedule(POLL_INTERVAL, this::pollNodes);
         }
     }
 
     private void pollNode(NodeEntry node) {
-        environment.getNetwork().call(node.endpoint(), GET_MARK_BIT_STATE, Empty.INSTANCE, POLL_INTERVAL, result -> {
-            if (result instanceof CallResult.Success<Boolean>(Boolean isEnabled)) {
+        environment.getNetwork().call(node.endpoint(), GET_FORMAT_STATE, Empty.INSTANCE, POLL_INTERVAL, result -> {
+            if (result instanceof CallResult.Success<Boolean>(Boolean isEnabledThere)) {
                 capableNodeIds.add(node.nodeId());
-                isMarkBitEnabled |= isEnabled;
+                isEnabled |= isEnabledThere;
             }
         });
     }

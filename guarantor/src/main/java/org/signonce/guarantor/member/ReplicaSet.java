@@ -95,6 +95,17 @@ public final class ReplicaSet {
         return replica == null ? null : replica.getPrimary();
     }
 
+    /** Returns the activated configurations that this process is a member of and has not sealed. */
+    List<ShardConfiguration> listServedShards() {
+        return map == null
+                ? List.of()
+                : map.shards().stream().filter(this::isServing).toList();
+    }
+
+    boolean isServing(ShardConfiguration shard) {
+        return getState(shard) == MemberState.SERVING;
+    }
+
     /** Applies a committed map. An old or repeated one has no effect. */
     public void applyMap(ShardMap newMap) {
         if (map != null && newMap.version() <= map.version()) {
@@ -199,8 +210,7 @@ public final class ReplicaSet {
         return map != null
                 && map.shards().stream()
                         .allMatch(shard -> !shard.isGenesis()
-                                && (shard.findMember(self.nodeId()).isEmpty()
-                                        || getState(shard) == MemberState.SERVING));
+                                && (shard.findMember(self.nodeId()).isEmpty() || isServing(shard)));
     }
 
     public NodeStatus getStatus() {

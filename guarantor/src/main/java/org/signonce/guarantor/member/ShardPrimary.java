@@ -291,7 +291,12 @@ public final class ShardPrimary {
     }
 
     private boolean isAnyMemberFailing() {
-        return Arrays.stream(failingSinceMillis).anyMatch(sinceMillis -> sinceMillis != NOT_FAILING);
+        for (long sinceMillis : failingSinceMillis) {
+            if (sinceMillis != NOT_FAILING) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static long getStartMillis(Commit commit) {

@@ -19,8 +19,8 @@ final class BlockPool {
     /** The block of a value of length 0. */
     static final int NO_BLOCK = 0;
 
-    private static final int UNIT_BYTES = 64;
-    private static final int ORDER_COUNT = 16;
+    private static final int UNIT_BYTES = 16;
+    private static final int ORDER_COUNT = 18;
     private static final int UNIT_MASK = (1 << ORDER_COUNT) - 1;
     private static final int HEADER_BYTES = 1;
     private static final int PREVIOUS_LINK = 4;

@@ -13,8 +13,8 @@ import org.signonce.runtime.metrics.Counter;
  */
 public final class Checkpointer {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
-    /** Checkpoints then add half to the bytes written, and a restart reads about three times the table. */
-    private static final int LOG_TO_TABLE_RATIO = 3;
+    /** A settled lock takes about half as much in a page as in the table, so a restart reads at most four checkpoints' bytes. */
+    private static final int LOG_TO_TABLE_RATIO = 2;
 
     private final Environment environment;
     private final LockStore store;

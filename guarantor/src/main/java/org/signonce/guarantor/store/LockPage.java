@@ -6,9 +6,9 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 
 /** One page of a scan. {@code next} is null on the last page. */
-public record LockPage(LogEntry.Locks locks, @Nullable ScanCursor next) implements Encodable {
+public record LockPage(LogEntry.Page locks, @Nullable ScanCursor next) implements Encodable {
     public static LockPage readFrom(ByteReader reader) {
-        return new LockPage(LogEntry.Locks.readFrom(reader), reader.readOptional(ScanCursor::readFrom));
+        return new LockPage(LogEntry.Page.readFrom(reader), reader.readOptional(ScanCursor::readFrom));
     }
 
     @Override

@@ -1,7 +1,6 @@
 package org.signonce.guarantor.store;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -14,17 +13,15 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
 /**
- * The locks of one narrow key range. A lock is stored as a {@link LockValue}. A lock with many records that had to be
- * read stays decoded, so that a retry or a late spend does not cost time in proportion to its record count.
+ * The locks of one narrow key range. A lock is stored as a {@link LockValue}, with two exceptions that have an empty
+ * value. A lock that is one interval is given by its slot's totals. A lock with many records that had to be read stays
+ * decoded, so that a retry or a late spend does not cost time in proportion to its record count.
  */
 final class LockSegment {
     /** Decoding this many records costs less than a signature check. */
     private static final int MAX_ENCODED_RECORDS = 256;
-    /** Old records are coalesced in groups of at least this size, because each group costs a query of the ledger. */
-    private static final int MIN_OLD_RECORDS = 8;
-    /** No state with that many old records has a shorter encoding. */
-    private static final int MIN_COMPACTABLE_BYTES =
-            (LockState.MIN_EXACT_RECORDS + MIN_OLD_RECORDS) * LockValue.MIN_RECORD_BYTES;
+    /** The ledger is asked again about an unsettled record after a quarter of its age, and at least this often. */
+    private static final long MAX_RETRY_SECONDS = 600;
 
     private static final int MIN_BUSY_RECORDS = 4_096;
     /** A shorter value has room for another exact record. Even the largest value fits in one block of the pool. */
@@ -51,15 +48,16 @@ final class LockSegment {
     private final KeyRange keys;
     private final SlotArray slots;
     private final Int2ObjectOpenHashMap<LockState> decodedStates = new Int2ObjectOpenHashMap<>(0);
+    private final SettlementSchedule schedule = new SettlementSchedule();
     private long coveredAmount;
     private long maxSequence;
     private long minFallbackTimeMillis = Long.MAX_VALUE;
-    private boolean compactable;
+    private boolean mayHoldSeparateMarks;
 
     LockSegment(Context context, KeyRange keys) {
         this.context = context;
         this.keys = keys;
-        this.slots = new SlotArray(context.hashSeed, context.pool);
+        this.slots = new SlotArray(keys.start(), context.hashSeed, context.pool);
     }
 
     KeyRange getKeys() {
@@ -74,6 +72,11 @@ final class LockSegment {
         return maxSequence;
     }
 
+    /** Returns false if no lock here has ever had the form of a separate reversal mark, the single coin 0. */
+    boolean mayHoldSeparateMarks() {
+        return mayHoldSeparateMarks;
+    }
+
     /** Returns the state of {@code slot}. It is valid until the next call on any segment of the table. */
     LockState loadState(int slot) {
         LockState state = decodeState(slot);
@@ -85,19 +88,18 @@ final class LockSegment {
         return state;
     }
 
-    /** Adds a record by union, to a lock that is created if absent. */
-    void addRecord(SpendRecord.Range range, Hash spendId, boolean isMarked, long timeSeconds) {
+    /** Adds a record by union, to a lock that is created if absent, and returns its slot. */
+    int addRecord(SpendRecord.Range range, Hash spendId, boolean isMarked, long timeSeconds) {
         ByteWriter writer = context.writer.reset();
         int slot = slots.findSlot(range.lock());
         if (slot == SlotArray.ABSENT) {
             slot = slots.addSlot(range.lock());
-            context.scratchState.clear();
-            context.scratchState.write(writer);
-            if (isMarked) {
-                slots.setValue(slot, writer.getBuffer(), 0, writer.size());
-            }
         }
         raiseFallbackTime(slot, range.fallbackTimeMillis());
+        schedule.addSlot(slot, getSettlementSeconds(timeSeconds));
+        if (isInterval(slot)) {
+            decodeState(slot).write(writer);
+        }
         long gap = range.start() - slots.getNextOffset(slot);
         int length = slots.getValueLength(slot) + writer.size();
         // An appended record has no mark bit.
@@ -110,7 +112,7 @@ final class LockSegment {
                 }
                 return state.enforceLimits() || added;
             });
-            return;
+            return slot;
         }
         if (length >= MIN_BUSY_RECORDS * LockValue.MIN_RECORD_BYTES) {
             context.busyLocks.add(range.lock());
@@ -119,6 +121,7 @@ final class LockSegment {
         LockValue.writeAppendedRecord(writer, gap, amount, spendId, timeSeconds);
         slots.appendToValue(slot, writer.getBuffer(), writer.size());
         recordChange(slot, range.end(), slots.getCoveredAmount(slot) + amount);
+        return slot;
     }
 
     /** Adds a lock by union. {@code reader} reads {@code page} and is past the key that {@link #writeLock} wrote. */
@@ -129,19 +132,29 @@ final class LockSegment {
         int length = reader.readBoundedInt("lock value length", reader.getRemaining());
         int offset = reader.getPosition();
         reader.skip(length);
+        boolean mayHaveRecords = length > LockValue.MIN_RECORD_BYTES;
         int slot = slots.findSlot(key);
         if (slot == SlotArray.ABSENT) {
             slot = slots.addSlot(key);
-            slots.setValue(slot, page, offset, length);
+            if (mayHaveRecords || importState(page, offset, length).getIntervalCount() > 1) {
+                slots.setValue(slot, page, offset, length);
+            }
             recordChange(slot, nextOffset, amount);
         } else if (!slots.hasValue(slot, page, offset, length)) {
-            LockValue.readState(new ByteReader(context.networkId, page, offset, length), context.importedState);
             applyChange(slot, decodeState(slot), state -> {
-                boolean added = state.addAll(context.importedState);
+                boolean added = state.addAll(importState(page, offset, length));
                 return state.enforceLimits() || added;
             });
         }
         raiseFallbackTime(slot, fallbackTimeMillis);
+        if (mayHaveRecords) {
+            schedule.addSlot(slot, 0);
+        }
+    }
+
+    private LockState importState(byte[] page, int offset, int length) {
+        LockValue.readState(new ByteReader(context.networkId, page, offset, length), context.importedState);
+        return context.importedState;
     }
 
     /** Writes the key, fallback time, next offset, covered amount and length-prefixed value of {@code slot}. */
@@ -152,7 +165,7 @@ final class LockSegment {
                 .writeVarint(slots.getCoveredAmount(slot));
         int length = slots.getValueLength(slot);
         if (length == 0) {
-            decodedStates.get(slot).write(context.writer.reset());
+            decodeState(slot).write(context.writer.reset());
             output.writeVarint(context.writer.size()).writeRaw(context.writer.getBuffer(), 0, context.writer.size());
         } else {
             output.writeVarint(length).writeRaw(slots.getValueArray(slot), slots.getValueOffset(slot), length);
@@ -180,51 +193,74 @@ final class LockSegment {
         if (minFallbackTimeMillis > maxFallbackTimeMillis) {
             return;
         }
-        IntArrayList removedSlots = new IntArrayList();
         minFallbackTimeMillis = Long.MAX_VALUE;
         for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
             if (slots.isInRange(slot, range) && slots.getFallbackTimeMillis(slot) <= maxFallbackTimeMillis) {
-                coveredAmount -= slots.getCoveredAmount(slot);
-                decodedStates.remove(slot);
-                removedSlots.add(slot);
-            } else if (slots.isInRange(slot, keys)) {
+                removeSlot(slot);
+            } else if (slots.isUsed(slot)) {
                 minFallbackTimeMillis = Math.min(minFallbackTimeMillis, slots.getFallbackTimeMillis(slot));
             }
         }
-        if (!removedSlots.isEmpty()) {
-            slots.removeSlots(removedSlots);
-        }
     }
 
-    /** Passes the locks that have enough old records to {@code consumer}. */
-    void findCoalescibleLocks(long nowSeconds, Consumer<LockKey> consumer) {
-        if (!compactable) {
-            return;
-        }
-        compactable = false;
-        for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
-            int length = slots.getValueLength(slot);
-            if (slots.isInRange(slot, keys) && (length == 0 || length >= MIN_COMPACTABLE_BYTES)) {
-                compactable = true;
-                if (decodeState(slot).countOldRecords(nowSeconds) >= MIN_OLD_RECORDS) {
-                    consumer.accept(slots.getKey(slot));
-                }
+    void removeSlot(int slot) {
+        coveredAmount -= slots.getCoveredAmount(slot);
+        decodedStates.remove(slot);
+        slots.removeSlot(slot);
+    }
+
+    /** Passes the locks of {@code range} that are due for a query of the ledger to {@code consumer}. */
+    void findCoalescibleLocks(KeyRange range, long nowSeconds, Consumer<LockKey> consumer) {
+        schedule.visitDueSlots(nowSeconds, slot -> {
+            if (!slots.isUsed(slot) || isInterval(slot)) {
+                return SettlementSchedule.NEVER;
             }
-        }
+            if (!slots.isInRange(slot, range)) {
+                return nowSeconds;
+            }
+            LockState state = decodeState(slot);
+            if (state.getRecordCount() == 0) {
+                return SettlementSchedule.NEVER;
+            }
+            long dueSeconds = getSettlementSeconds(state.getOldestRecordSeconds());
+            if (dueSeconds > nowSeconds) {
+                return dueSeconds;
+            }
+            consumer.accept(slots.getKey(slot));
+            // Each sweep must count the records that fall under the node's limit.
+            return state.getRecordCount() > RecordTable.PROTECTED_RECORDS
+                    ? nowSeconds
+                    : nowSeconds + Math.min((nowSeconds - dueSeconds) / 4, MAX_RETRY_SECONDS);
+        });
     }
 
     /** See {@link RecordTable#coalesceLock}. */
-    int coalesceLock(int slot, IntervalSet spentRanges, long nowSeconds, boolean isForced) {
+    int coalesceLock(int slot, IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
         LockState decoded = decodeState(slot);
         applyChange(slot, decoded, state -> {
-            boolean changed = state.coalesceOldRecords(spentRanges, nowSeconds, isForced);
+            boolean changed = state.coalesceOldRecords(spentRanges, nowSeconds, maxUnsettledCount);
             return state.enforceLimits() || changed;
         });
         return decoded.countOldRecords(nowSeconds);
     }
 
+    /** Returns the first time at which a record of {@code recordSeconds} is old. */
+    private static long getSettlementSeconds(long recordSeconds) {
+        return recordSeconds + LockState.EXACT_RETENTION_SECONDS + 1;
+    }
+
+    /** Returns whether the lock has no exact record and at most one interval. */
+    boolean isInterval(int slot) {
+        return slots.getValueLength(slot) == 0 && !decodedStates.containsKey(slot);
+    }
+
     /** Like {@link #loadState}, for a rare access that should leave an encoded lock encoded. */
     private LockState decodeState(int slot) {
+        if (isInterval(slot)) {
+            long end = slots.getNextOffset(slot);
+            context.scratchState.setInterval(end - slots.getCoveredAmount(slot), end);
+            return context.scratchState;
+        }
         int length = slots.getValueLength(slot);
         if (length == 0) {
             return decodedStates.get(slot);
@@ -237,12 +273,13 @@ final class LockSegment {
 
     /** Applies {@code change}, which returns whether it changed {@code state}. */
     private void applyChange(int slot, LockState state, Predicate<LockState> change) {
-        boolean changed = change.test(state);
-        compactable |= state.getRecordCount() > LockState.MIN_EXACT_RECORDS;
-        if (changed) {
+        if (change.test(state)) {
             if (slots.getValueLength(slot) > 0 || state.getRecordCount() <= MAX_ENCODED_RECORDS) {
                 decodedStates.remove(slot);
-                state.write(context.writer.reset());
+                context.writer.reset();
+                if (state.getRecordCount() > 0 || state.getIntervalCount() > 1) {
+                    state.write(context.writer);
+                }
                 slots.setValue(slot, context.writer.getBuffer(), 0, context.writer.size());
             }
             recordChange(slot, state.getNextOffset(), state.getCoveredAmount());
@@ -259,7 +296,7 @@ final class LockSegment {
     private void recordChange(int slot, long nextOffset, long lockAmount) {
         coveredAmount += lockAmount - slots.getCoveredAmount(slot);
         slots.setTotals(slot, nextOffset, lockAmount);
-        compactable |= slots.getValueLength(slot) >= MIN_COMPACTABLE_BYTES;
+        mayHoldSeparateMarks |= nextOffset == 1;
         maxSequence = ++context.sequence;
         slots.setSequence(slot, maxSequence);
     }

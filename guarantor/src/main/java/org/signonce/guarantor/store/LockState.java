@@ -27,7 +27,9 @@ import org.signonce.protocol.crypto.Hash;
  * are forgotten and which gaps close, so wrong ones can cost a spend its vote but cannot cause a second signature.
  */
 public final class LockState {
-    static final int MIN_EXACT_RECORDS = 16;
+    /** As a limit on unsettled records, keeps them all. */
+    public static final int UNLIMITED = Integer.MAX_VALUE;
+
     static final int EXACT_RETENTION_SECONDS = 60;
     /** A lock that is spent thousands of times per second keeps this many settled records, and not those of a minute. */
     static final int MAX_RECENT_RECORDS = 3_072;
@@ -103,7 +105,16 @@ public final class LockState {
         return recordCount == 0 ? 0 : get(recordCount - 1, TIME);
     }
 
-    int getRecordCount() {
+    /** Returns the time of the oldest record, or {@link Long#MAX_VALUE} if there is none. */
+    long getOldestRecordSeconds() {
+        long seconds = Long.MAX_VALUE;
+        for (int index = 0; index < recordCount; index++) {
+            seconds = Math.min(seconds, get(index, TIME));
+        }
+        return seconds;
+    }
+
+    public int getRecordCount() {
         return recordCount;
     }
 
@@ -116,10 +127,11 @@ public final class LockState {
         return coveredAmount;
     }
 
-    void clear() {
-        intervals = IntervalSet.EMPTY;
+    /** Replaces this state by the interval {@code [start, end)}, which may be empty. */
+    void setInterval(long start, long end) {
+        intervals = start == end ? IntervalSet.EMPTY : IntervalSet.ofBounds(start, end);
         recordCount = 0;
-        coveredAmount = 0;
+        coveredAmount = end - start;
         oldestSeconds = Long.MAX_VALUE;
     }
 
@@ -162,21 +174,24 @@ public final class LockState {
         return changed;
     }
 
-    /** Returns how many records are neither among the newest nor recent, so that only an unsettled spend needs them. */
+    /** Returns how many records are not recent, so that only an unsettled spend needs them. */
     int countOldRecords(long nowSeconds) {
         int recentCount = 0;
         for (int index = 0; index < recordCount; index++) {
             recentCount += get(index, TIME) >= nowSeconds - EXACT_RETENTION_SECONDS ? 1 : 0;
         }
-        return Math.max(0, recordCount - Math.clamp(recentCount, MIN_EXACT_RECORDS, MAX_RECENT_RECORDS));
+        return recordCount - Math.min(recentCount, MAX_RECENT_RECORDS);
     }
 
     /**
-     * Coalesces the old records that lie within {@code spentRanges}, or all old records if {@code isForced}, and closes
-     * the gaps within {@code spentRanges} between the intervals. Returns whether the state changed.
+     * Coalesces the old records that lie within {@code spentRanges}, and closes the gaps within {@code spentRanges}
+     * between the intervals. Of the other old records it keeps the newest {@code maxUnsettledCount}. Returns whether the
+     * state changed.
      */
-    boolean coalesceOldRecords(IntervalSet spentRanges, long nowSeconds, boolean isForced) {
-        return coalesceOldest(countOldRecords(nowSeconds), spentRanges, isForced);
+    boolean coalesceOldRecords(IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
+        boolean changed = coalesceOldest(countOldRecords(nowSeconds), spentRanges, false);
+        int excessCount = countOldRecords(nowSeconds) - maxUnsettledCount;
+        return (excessCount > 0 && coalesceOldest(excessCount, spentRanges, true)) || changed;
     }
 
     /** Applies the limits on records and intervals, and returns whether the state changed. */
@@ -302,9 +317,13 @@ public final class LockState {
 
     /** Among records of equal time, those with the lower offsets count as older. */
     private BitSet findOldestRecords(int count) {
+        BitSet oldestIndexes = new BitSet();
+        if (count == 0 || count == recordCount) {
+            oldestIndexes.set(0, count);
+            return oldestIndexes;
+        }
         int[] indexes = IntStream.range(0, recordCount).toArray();
         IntArrays.stableSort(indexes, (first, second) -> Long.compare(get(first, TIME), get(second, TIME)));
-        BitSet oldestIndexes = new BitSet();
         Arrays.stream(indexes, 0, count).forEach(oldestIndexes::set);
         return oldestIndexes;
     }

@@ -130,10 +130,11 @@ public final class LockStore {
                 table.prefetchLocks(spends.spends());
                 spends.spends().forEach(spend -> table.addSpend(spend, spends.timeSeconds()));
             }
-            case LogEntry.Locks locks -> {
-                raiseFloor(locks.floorMillis());
-                table.addLocks(locks);
+            case LogEntry.Page page -> {
+                raiseFloor(page.floorMillis());
+                table.addLocks(page);
             }
+            case LogEntry.Settlements settlements -> table.applySettlements(settlements);
             case LogEntry.Install install -> installRecords.add(install.installRecord());
             case LogEntry.Deletion deletion -> {
                 installRecords.removeIf(

@@ -61,20 +61,66 @@ public sealed interface LogEntry extends Encodable {
         }
     }
 
-    /** The encoded states of some locks, copied from another node or rewritten by a checkpoint. */
-    record Locks(long floorMillis, int lockCount, byte[] content) implements LogEntry {
-        private static final int TAG = 2;
+    /** A part of a table, copied from another node or rewritten by a checkpoint. */
+    sealed interface Page extends LogEntry {
+        long floorMillis();
 
-        public static Locks readFrom(ByteReader reader) {
-            return new Locks(
-                    reader.readVarint(),
-                    reader.readBoundedInt("lock count", Integer.MAX_VALUE),
-                    reader.readBytes("lock page", Network.MAX_MESSAGE_BYTES));
+        int lockCount();
+
+        byte[] content();
+
+        static Page readFrom(ByteReader reader) {
+            long floorMillis = reader.readVarint();
+            long lockCount = reader.readVarint();
+            if (lockCount > ClosedLocks.COUNT_MARKER) {
+                throw new DecodeException("lock count must be at most 2^31, got " + lockCount);
+            }
+            byte[] content = reader.readBytes("lock page", Network.MAX_MESSAGE_BYTES);
+            return lockCount == ClosedLocks.COUNT_MARKER
+                    ? new ClosedLocks(floorMillis, content)
+                    : new Locks(floorMillis, (int) lockCount, content);
         }
+    }
+
+    /** The encoded states of some locks. */
+    record Locks(long floorMillis, int lockCount, byte[] content) implements Page {
+        private static final int TAG = 2;
 
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeVarint(floorMillis).writeVarint(lockCount).writeBytes(content);
+        }
+    }
+
+    /** Some chunks of the set of closed locks. */
+    record ClosedLocks(long floorMillis, byte[] content) implements Page {
+        /** Replaces the lock count. A decoder that lacks closed locks rejects it, and so cannot copy a shard without them. */
+        private static final long COUNT_MARKER = 1L << 31;
+
+        @Override
+        public int lockCount() {
+            return 0;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(floorMillis).writeVarint(COUNT_MARKER).writeBytes(content);
+        }
+    }
+
+    /** Shrinks or closes locks. {@code timeSeconds} is the wall clock of the member that asked the ledger. */
+    record Settlements(long timeSeconds, List<LockSettlement> locks) implements LogEntry {
+        private static final int TAG = 6;
+
+        public static Settlements readFrom(ByteReader reader) {
+            return new Settlements(
+                    reader.readVarint(),
+                    reader.readList("settlement count", Integer.MAX_VALUE, LockSettlement::readFrom));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(timeSeconds).writeList(locks);
         }
     }
 
@@ -112,7 +158,8 @@ public sealed interface LogEntry extends Encodable {
     static void writeTagged(ByteWriter writer, LogEntry entry) {
         int tag = switch (entry) {
             case Spends _ -> Spends.TAG;
-            case Locks _ -> Locks.TAG;
+            case Page _ -> Locks.TAG;
+            case Settlements _ -> Settlements.TAG;
             case Install _ -> Install.TAG;
             case Deletion _ -> Deletion.TAG;
             case Checkpoint _ -> Checkpoint.TAG;
@@ -125,7 +172,8 @@ public sealed interface LogEntry extends Encodable {
         int tag = reader.readByte();
         return switch (tag) {
             case Spends.TAG -> Spends.readFrom(reader);
-            case Locks.TAG -> Locks.readFrom(reader);
+            case Locks.TAG -> Page.readFrom(reader);
+            case Settlements.TAG -> Settlements.readFrom(reader);
             case Install.TAG -> new Install(InstallRecord.readFrom(reader));
             case Deletion.TAG -> new Deletion(KeyRange.readFrom(reader));
             case Checkpoint.TAG ->

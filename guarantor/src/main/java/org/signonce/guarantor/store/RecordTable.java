@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.LockNumber;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -20,17 +23,27 @@ import org.signonce.protocol.crypto.NetworkId;
  * The records of all locks on one node, in memory. Tables merge by union, so copies may arrive in any order and more than
  * once. The table is divided by partition key into small segments: no operation rehashes or moves more than one, and a
  * scan of a range visits only that range. Each change has a sequence number, from which a copy finds its delta.
+ *
+ * <p>A closed lock is only a number in a {@link ClosedLockSet}. A union may bring some of its records back, so the records
+ * of a lock are complete only if {@link #isClosed} is false for its number.
  */
 public final class RecordTable {
+    /** This many old unsettled records of each lock do not count toward a node's limit. */
+    public static final int PROTECTED_RECORDS = 16;
+
     /** Gives 1,024 segments for each committee. */
-    private static final int SEGMENT_KEY_BITS = 22;
+    private static final int SEGMENT_KEY_BITS = SlotArray.KEY_BITS;
+
+    /** In a scan, the chunks of closed locks follow all segments, with this added to their IDs. */
+    private static final long FIRST_CHUNK_SEGMENT_ID = PartitionKey.LIMIT >>> SEGMENT_KEY_BITS;
 
     private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 18;
 
-    private static final SlotArray EMPTY_SLOTS = new SlotArray(0, new BlockPool());
+    private static final SlotArray EMPTY_SLOTS = new SlotArray(0, 0, new BlockPool());
 
     private final LockSegment.Context context;
     private final Long2ObjectOpenHashMap<LockSegment> segmentsById = new Long2ObjectOpenHashMap<>();
+    private final ClosedLockSet closedLocks;
     private final ByteWriter pageWriter = new ByteWriter();
     private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();
     /** Keeps the compiler from removing the loads of {@link #prefetchLocks}. */
@@ -39,6 +52,7 @@ public final class RecordTable {
 
     public RecordTable(NetworkId networkId, long hashSeed) {
         context = new LockSegment.Context(networkId, hashSeed);
+        closedLocks = new ClosedLockSet(context);
     }
 
     /** Returns the sequence number of the latest change. */
@@ -100,16 +114,36 @@ public final class RecordTable {
 
     /** Returns the fallback time of a lock, or {@code defaultMillis} if it has no record. */
     public long getFallbackTimeMillis(LockKey key, long defaultMillis) {
-        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
-        int slot = segment == null ? SlotArray.ABSENT : segment.getSlots().findSlot(key);
-        return segment == null || slot == SlotArray.ABSENT
-                ? defaultMillis
-                : segment.getSlots().getFallbackTimeMillis(slot);
+        SlotArray slots = getSlots(key);
+        int slot = slots.findSlot(key);
+        return slot == SlotArray.ABSENT ? defaultMillis : slots.getFallbackTimeMillis(slot);
     }
 
-    public boolean containsLock(LockKey key) {
+    boolean containsSeparateMark(LockKey key) {
         LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
-        return segment != null && segment.getSlots().findSlot(key) != SlotArray.ABSENT;
+        return segment != null
+                && segment.mayHoldSeparateMarks()
+                && segment.getSlots().findSlot(key) != SlotArray.ABSENT;
+    }
+
+    /** Returns the number that {@link #addProvenSpend} has stored for a lock, or {@link LockNumber#NONE}. */
+    public long getProvenNumber(LockKey key) {
+        SlotArray slots = getSlots(key);
+        int slot = slots.findSlot(key);
+        return slot == SlotArray.ABSENT ? LockNumber.NONE : slots.getLockNumber(slot);
+    }
+
+    public boolean isClosed(long lockNumber) {
+        return closedLocks.contains(lockNumber);
+    }
+
+    public long getClosedLockCount() {
+        return closedLocks.getSize();
+    }
+
+    /** Forgets closed locks whose fallback time is before {@code floorMillis}. */
+    public void removeExpiredClosedLocks(long floorMillis) {
+        closedLocks.removeExpired(floorMillis);
     }
 
     /**
@@ -117,17 +151,18 @@ public final class RecordTable {
      * taking one link at a time for a whole batch lets the misses of different locks overlap.
      */
     public void prefetchLocks(List<SpendRecord> spends) {
-        int count = spends.size();
+        prefetchLocks(
+                spends.size(), index -> spends.get(index).ranges().getFirst().lock());
+    }
+
+    private void prefetchLocks(int count, IntFunction<LockKey> keys) {
         SlotArray[] arrays = new SlotArray[count];
         int[] positions = new int[count];
         for (int index = 0; index < count; index++) {
-            long partitionKey = spends.get(index).ranges().getFirst().lock().partitionKey();
-            LockSegment segment = segmentsById.get(partitionKey >>> SEGMENT_KEY_BITS);
-            arrays[index] = segment == null ? EMPTY_SLOTS : segment.getSlots();
+            arrays[index] = getSlots(keys.apply(index));
         }
         for (int index = 0; index < count; index++) {
-            positions[index] = arrays[index].findFirstCandidate(
-                    spends.get(index).ranges().getFirst().lock());
+            positions[index] = arrays[index].findFirstCandidate(keys.apply(index));
         }
         for (int index = 0; index < count; index++) {
             positions[index] = arrays[index].prefetchSlot(positions[index]);
@@ -143,21 +178,69 @@ public final class RecordTable {
         }
     }
 
-    /** Adds the locks of a page by union. */
-    public void addLocks(LogEntry.Locks locks) {
-        ByteReader reader = new ByteReader(context.networkId, locks.content());
-        for (int count = 0; count < locks.lockCount(); count++) {
-            LockKey key = LockKey.readFrom(reader);
-            getOrCreateSegment(key).addLock(key, reader, locks.content());
+    /**
+     * Like {@link #addSpend}, and remembers the number from the verified proof of each range's lock. The numbers are in
+     * no log or copy.
+     */
+    public void addProvenSpend(SpendRecord spend, long[] lockNumbers, long timeSeconds) {
+        for (int index = 0; index < lockNumbers.length; index++) {
+            SpendRecord.Range range = spend.ranges().get(index);
+            LockSegment segment = getOrCreateSegment(range.lock());
+            int slot = segment.addRecord(range, spend.spendId(), spend.isMarked(), timeSeconds);
+            segment.getSlots().setLockNumber(slot, lockNumbers[index]);
+        }
+    }
+
+    /** Adds a page by union. */
+    public void addLocks(LogEntry.Page page) {
+        ByteReader reader = new ByteReader(context.networkId, page.content());
+        switch (page) {
+            case LogEntry.ClosedLocks _ -> closedLocks.addChunks(reader);
+            case LogEntry.Locks _ -> {
+                for (int count = 0; count < page.lockCount(); count++) {
+                    LockKey key = LockKey.readFrom(reader);
+                    getOrCreateSegment(key).addLock(key, reader, page.content());
+                }
+            }
+        }
+    }
+
+    public void applySettlements(LogEntry.Settlements settlements) {
+        List<LockSettlement> locks = settlements.locks();
+        prefetchLocks(locks.size(), index -> locks.get(index).lock());
+        for (LockSettlement settlement : locks) {
+            switch (settlement) {
+                case LockSettlement.Spent spent ->
+                    coalesceLock(spent.lock(), spent.spentRanges(), settlements.timeSeconds(), LockState.UNLIMITED);
+                case LockSettlement.Closed closed -> closeLock(closed);
+            }
+        }
+    }
+
+    private void closeLock(LockSettlement.Closed closed) {
+        for (long lockNumber : closed.lockNumbers()) {
+            closedLocks.addNumber(lockNumber, closed.fallbackTimeMillis());
+        }
+        int slot = getSlots(closed.lock()).findSlot(closed.lock());
+        if (slot != SlotArray.ABSENT) {
+            getOrCreateSegment(closed.lock()).removeSlot(slot);
         }
     }
 
     /**
      * Returns about {@code maxBytes} of the locks in {@code range} that changed after {@code afterSequence}. A scan from
-     * {@link ScanCursor#START} to its last page returns every change that preceded its first page.
+     * {@link ScanCursor#START} to its last page returns every change that preceded its first page. The closed
+     * locks come last, so a lock that closes before the scan reaches it is among them.
      */
-    LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes, long floorMillis) {
+    public LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes, long floorMillis) {
         ByteWriter output = pageWriter.reset();
+        if (cursor.segmentId() >= FIRST_CHUNK_SEGMENT_ID) {
+            long nextChunkId = closedLocks.writeChunks(
+                    cursor.segmentId() - FIRST_CHUNK_SEGMENT_ID, afterSequence, maxBytes, output);
+            return new LockPage(
+                    new LogEntry.ClosedLocks(floorMillis, output.toByteArray()),
+                    nextChunkId < 0 ? null : new ScanCursor(FIRST_CHUNK_SEGMENT_ID + nextChunkId, 0));
+        }
         int lockCount = 0;
         int scannedCount = 0;
         for (LockSegment segment : getSegments(range, cursor.segmentId())) {
@@ -176,7 +259,29 @@ public final class RecordTable {
                 }
             }
         }
-        return new LockPage(new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()), null);
+        return new LockPage(
+                new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()),
+                closedLocks.getSize() == 0 ? null : new ScanCursor(FIRST_CHUNK_SEGMENT_ID, 0));
+    }
+
+    /**
+     * Adds the keys of the next {@code maxCount} locks of {@code range} to {@code output}. Returns the cursor at which to
+     * continue, or null at the end of the range.
+     */
+    public @Nullable ScanCursor listLocks(KeyRange range, ScanCursor cursor, int maxCount, List<LockKey> output) {
+        for (LockSegment segment : getSegments(range, cursor.segmentId())) {
+            long segmentId = getSegmentId(segment);
+            SlotArray slots = segment.getSlots();
+            for (int slot = segmentId == cursor.segmentId() ? cursor.slot() : 0; slot < slots.getSlotLimit(); slot++) {
+                if (output.size() == maxCount) {
+                    return new ScanCursor(segmentId, slot);
+                }
+                if (slots.isInRange(slot, range)) {
+                    output.add(slots.getKey(slot));
+                }
+            }
+        }
+        return null;
     }
 
     /** Returns the totals of the locks in {@code range} whose fallback time is at least {@code floorMillis}. */
@@ -195,8 +300,9 @@ public final class RecordTable {
     /** Returns the bytes of the encoded locks, without spare capacity. */
     public long getLiveBytes() {
         return sortedSegments.values().stream()
-                .mapToLong(segment -> segment.getSlots().getLiveBytes())
-                .sum();
+                        .mapToLong(segment -> segment.getSlots().getLiveBytes())
+                        .sum()
+                + closedLocks.getLiveBytes();
     }
 
     /** Returns the bytes that the table has reserved for the values of locks. It keeps them when locks are removed. */
@@ -234,7 +340,7 @@ public final class RecordTable {
         }
         for (LockSegment segment : segments) {
             removeLocks(segment, range, floorMillis - 1);
-            segment.findCoalescibleLocks(nowSeconds, onCoalescible);
+            segment.findCoalescibleLocks(range, nowSeconds, onCoalescible);
         }
         return remainingKeys;
     }
@@ -247,12 +353,22 @@ public final class RecordTable {
     }
 
     /** Applies {@link LockState#coalesceOldRecords} to a lock, if present. Returns how many old records remain. */
-    public int coalesceLock(LockKey key, IntervalSet spentRanges, long nowSeconds, boolean isForced) {
-        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
-        int slot = segment == null ? SlotArray.ABSENT : segment.getSlots().findSlot(key);
-        return segment == null || slot == SlotArray.ABSENT
+    public int coalesceLock(LockKey key, IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
+        int slot = getSlots(key).findSlot(key);
+        return slot == SlotArray.ABSENT || getOrCreateSegment(key).isInterval(slot)
                 ? 0
-                : segment.coalesceLock(slot, spentRanges, nowSeconds, isForced);
+                : getOrCreateSegment(key).coalesceLock(slot, spentRanges, nowSeconds, maxUnsettledCount);
+    }
+
+    /** Returns whether a lock has an exact record or a gap. */
+    public boolean isCoalescible(LockKey key) {
+        int slot = getSlots(key).findSlot(key);
+        return slot != SlotArray.ABSENT && !getOrCreateSegment(key).isInterval(slot);
+    }
+
+    private SlotArray getSlots(LockKey key) {
+        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        return segment == null ? EMPTY_SLOTS : segment.getSlots();
     }
 
     private void removeLocks(LockSegment segment, KeyRange range, long maxFallbackTimeMillis) {

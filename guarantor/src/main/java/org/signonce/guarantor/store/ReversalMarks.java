@@ -28,7 +28,7 @@ public final class ReversalMarks {
     }
 
     public static boolean isMarked(RecordTable table, SpendRecord spend) {
-        return table.hasMarkBit(spend) || table.containsLock(getSeparateKey(spend));
+        return table.hasMarkBit(spend) || table.containsSeparateMark(getSeparateKey(spend));
     }
 
     private static LockKey getSeparateKey(SpendRecord spend) {

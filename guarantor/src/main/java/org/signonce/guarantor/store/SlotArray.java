@@ -12,10 +12,15 @@ import org.signonce.protocol.KeyRange;
 final class SlotArray {
     static final int ABSENT = -1;
 
-    private static final int PARTITION_KEY = 0;
+    /** The partition keys of one array differ in this many low bits. */
+    static final int KEY_BITS = 22;
+
+    /** The low bits of the partition key, above the fallback time. */
+    private static final int KEY_AND_FALLBACK_TIME = 0;
+
     private static final int ID_HIGH = 1;
     private static final int ID_LOW = 2;
-    private static final int FALLBACK_TIME = 3;
+    private static final int LOCK_NUMBER = 3;
     private static final int SEQUENCE = 4;
     /** The block in the high half and the length in the low half. */
     private static final int LOCATION = 5;
@@ -23,13 +28,18 @@ final class SlotArray {
     private static final int NEXT_OFFSET = 6;
     private static final int COVERED_AMOUNT = 7;
     private static final int STRIDE = 8;
-    private static final long FREE_PARTITION_KEY = -1;
+    private static final long FREE_SEQUENCE = -1;
+    private static final int FALLBACK_TIME_BITS = Long.SIZE - KEY_BITS;
+    /** Stands for every time from the year 2109 on. */
+    private static final long MAX_FALLBACK_TIME = (1L << FALLBACK_TIME_BITS) - 1;
+
     private static final int PAGE_SLOT_BITS = 5;
     private static final int PAGE_SLOT_MASK = (1 << PAGE_SLOT_BITS) - 1;
 
     /** Keeps an owner who chooses lock IDs from choosing their index positions. */
     private final long hashSeed;
 
+    private final long firstKey;
     private final BlockPool pool;
     private final IntArrayList freeSlots = new IntArrayList();
     private long[][] pages = new long[1][];
@@ -39,7 +49,8 @@ final class SlotArray {
 
     private long liveBytes;
 
-    SlotArray(long hashSeed, BlockPool pool) {
+    SlotArray(long firstKey, long hashSeed, BlockPool pool) {
+        this.firstKey = firstKey;
         this.pool = pool;
         this.hashSeed = hashSeed;
     }
@@ -53,9 +64,9 @@ final class SlotArray {
         return slotLimit;
     }
 
-    /** Returns the bytes that the slots in use and their values occupy. */
+    /** Returns the bytes that the index, the slots in use and their values occupy. */
     long getLiveBytes() {
-        return (long) getSize() * STRIDE * Long.BYTES + liveBytes;
+        return (long) getSize() * STRIDE * Long.BYTES + (long) index.length * Integer.BYTES + liveBytes;
     }
 
     int findSlot(LockKey key) {
@@ -66,7 +77,7 @@ final class SlotArray {
             int slot = index[position] - 1;
             if (get(slot, ID_HIGH) == key.idHigh()
                     && get(slot, ID_LOW) == key.idLow()
-                    && get(slot, PARTITION_KEY) == key.partitionKey()) {
+                    && getPartitionKey(slot) == key.partitionKey()) {
                 return slot;
             }
         }
@@ -80,7 +91,7 @@ final class SlotArray {
 
     /** Returns {@code slot}. It reads both cache lines that the slot may span. */
     int prefetchSlot(int slot) {
-        return slot != ABSENT && (get(slot, PARTITION_KEY) | get(slot, COVERED_AMOUNT)) >= 0 ? slot : ABSENT;
+        return slot != ABSENT && (getPartitionKey(slot) | get(slot, COVERED_AMOUNT)) >= 0 ? slot : ABSENT;
     }
 
     /** Returns the last byte of the value of {@code slot}, after which a record would be appended, or 0. */
@@ -102,7 +113,7 @@ final class SlotArray {
         for (int field = 0; field < STRIDE; field++) {
             set(slot, field, 0);
         }
-        set(slot, PARTITION_KEY, key.partitionKey());
+        set(slot, KEY_AND_FALLBACK_TIME, key.partitionKey() << FALLBACK_TIME_BITS);
         set(slot, ID_HIGH, key.idHigh());
         set(slot, ID_LOW, key.idLow());
         if (2 * getSize() > index.length) {
@@ -113,14 +124,11 @@ final class SlotArray {
         return slot;
     }
 
-    void removeSlots(IntArrayList slots) {
-        for (int position = 0; position < slots.size(); position++) {
-            int slot = slots.getInt(position);
-            resizeValue(slot, 0, 0);
-            set(slot, PARTITION_KEY, FREE_PARTITION_KEY);
-            freeSlots.add(slot);
-        }
-        rebuildIndex(index.length);
+    void removeSlot(int slot) {
+        removeFromIndex(slot);
+        resizeValue(slot, 0, 0);
+        set(slot, SEQUENCE, FREE_SEQUENCE);
+        freeSlots.add(slot);
     }
 
     /** Gives all values back to the pool. The array must not be used afterwards. */
@@ -136,19 +144,33 @@ final class SlotArray {
 
     /** Returns whether {@code slot} is in use and its key is in {@code range}. */
     boolean isInRange(int slot, KeyRange range) {
-        return range.contains(get(slot, PARTITION_KEY));
+        return isUsed(slot) && range.contains(getPartitionKey(slot));
+    }
+
+    boolean isUsed(int slot) {
+        return get(slot, SEQUENCE) != FREE_SEQUENCE;
     }
 
     LockKey getKey(int slot) {
-        return new LockKey(get(slot, PARTITION_KEY), get(slot, ID_HIGH), get(slot, ID_LOW));
+        return new LockKey(getPartitionKey(slot), get(slot, ID_HIGH), get(slot, ID_LOW));
     }
 
     long getFallbackTimeMillis(int slot) {
-        return get(slot, FALLBACK_TIME);
+        long timeMillis = get(slot, KEY_AND_FALLBACK_TIME) & MAX_FALLBACK_TIME;
+        return timeMillis == MAX_FALLBACK_TIME ? Long.MAX_VALUE : timeMillis;
     }
 
     void setFallbackTimeMillis(int slot, long fallbackTimeMillis) {
-        set(slot, FALLBACK_TIME, fallbackTimeMillis);
+        long keyBits = get(slot, KEY_AND_FALLBACK_TIME) & ~MAX_FALLBACK_TIME;
+        set(slot, KEY_AND_FALLBACK_TIME, keyBits | Math.min(fallbackTimeMillis, MAX_FALLBACK_TIME));
+    }
+
+    long getLockNumber(int slot) {
+        return get(slot, LOCK_NUMBER);
+    }
+
+    void setLockNumber(int slot, long lockNumber) {
+        set(slot, LOCK_NUMBER, lockNumber);
     }
 
     long getSequence(int slot) {
@@ -235,7 +257,7 @@ final class SlotArray {
     private void rebuildIndex(int capacity) {
         index = new int[capacity];
         for (int slot = 0; slot < slotLimit; slot++) {
-            if (get(slot, PARTITION_KEY) != FREE_PARTITION_KEY) {
+            if (isUsed(slot)) {
                 addToIndex(slot);
             }
         }
@@ -243,11 +265,35 @@ final class SlotArray {
 
     private void addToIndex(int slot) {
         int mask = index.length - 1;
-        int position = hash(get(slot, ID_HIGH), get(slot, ID_LOW)) & mask;
+        int position = hashSlot(slot) & mask;
         while (index[position] != 0) {
             position = (position + 1) & mask;
         }
         index[position] = slot + 1;
+    }
+
+    /** Moves later entries of the probe sequence into the vacated position, so that no tombstone remains. */
+    private void removeFromIndex(int slot) {
+        int mask = index.length - 1;
+        int vacant = hashSlot(slot) & mask;
+        while (index[vacant] != slot + 1) {
+            vacant = (vacant + 1) & mask;
+        }
+        for (int position = (vacant + 1) & mask; index[position] != 0; position = (position + 1) & mask) {
+            if (((position - hashSlot(index[position] - 1)) & mask) >= ((position - vacant) & mask)) {
+                index[vacant] = index[position];
+                vacant = position;
+            }
+        }
+        index[vacant] = 0;
+    }
+
+    private long getPartitionKey(int slot) {
+        return firstKey + (get(slot, KEY_AND_FALLBACK_TIME) >>> FALLBACK_TIME_BITS);
+    }
+
+    private int hashSlot(int slot) {
+        return hash(get(slot, ID_HIGH), get(slot, ID_LOW));
     }
 
     private int hash(long idHigh, long idLow) {

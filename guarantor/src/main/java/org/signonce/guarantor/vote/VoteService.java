@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.feed.SpendFollower;
@@ -23,9 +22,9 @@ import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.ReversalMarks;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
-import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.MarkRequest;
@@ -70,12 +69,18 @@ public final class VoteService {
             VoteRequest request,
             boolean isReversed,
             List<SpendRecord> spends,
+            long[][] lockNumbers,
             Responder<VoteResponse> responder,
             @Nullable VoteRefusal[] refusals) {
         int[] getCandidateIndexes() {
-            return IntStream.range(0, refusals.length)
-                    .filter(index -> refusals[index] == null)
-                    .toArray();
+            int[] indexes = new int[refusals.length];
+            int count = 0;
+            for (int index = 0; index < refusals.length; index++) {
+                if (refusals[index] == null) {
+                    indexes[count++] = index;
+                }
+            }
+            return count == indexes.length ? indexes : Arrays.copyOf(indexes, count);
         }
 
         Payment getPayment(int index) {
@@ -96,7 +101,8 @@ public final class VoteService {
             SigningKey operatorKey,
             LockStore store,
             ReplicaSet replicas,
-            SpendFollower follower) {
+            SpendFollower follower,
+            RecordFormatGate formatGate) {
         this.environment = environment;
         this.parameters = directory.parameters();
         this.operatorKey = operatorKey;
@@ -104,7 +110,7 @@ public final class VoteService {
         this.replicas = replicas;
         this.follower = follower;
         this.validationQueue = new ValidationQueue(environment, config, parameters);
-        this.formatGate = new RecordFormatGate(environment, replicas);
+        this.formatGate = formatGate;
         // A committee that is registered later is served: a vote for another committee's lock counts for nothing.
         this.foreignCommitteeIds = directory.committees().stream()
                 .filter(committee -> !committee.operators().contains(operatorKey.getPublicKey()))
@@ -116,7 +122,6 @@ public final class VoteService {
     }
 
     public void start() {
-        formatGate.start();
         Network network = environment.getNetwork();
         network.register(
                 GuarantorMethods.VOTE, (caller, request, responder) -> handleVote(caller, request, null, responder));
@@ -136,9 +141,17 @@ public final class VoteService {
     private void handleVote(
             Caller caller, VoteRequest request, @Nullable MarkRequest markRequest, Responder<VoteResponse> responder) {
         List<Payment> payments = request.payments();
-        List<SpendRecord> spends = payments.stream().map(SpendRecord::of).toList();
-        PendingRequest pending =
-                new PendingRequest(request, markRequest != null, spends, responder, new VoteRefusal[payments.size()]);
+        List<SpendRecord> spends = new ArrayList<>(payments.size());
+        for (Payment payment : payments) {
+            spends.add(SpendRecord.of(payment));
+        }
+        PendingRequest pending = new PendingRequest(
+                request,
+                markRequest != null,
+                spends,
+                new long[payments.size()][],
+                responder,
+                new VoteRefusal[payments.size()]);
         openRequestCount++;
         requestSpends.record(payments.size());
         ShardPrimary primary = findFirstPrimary(payments);
@@ -152,17 +165,24 @@ public final class VoteService {
         }
         store.getTable().prefetchLocks(spends);
         IntPredicate isSuspended = follower.getSuspendedCommittees(primary);
+        List<Payment> candidates = new ArrayList<>(payments.size());
         for (int index = 0; index < payments.size(); index++) {
             Payment payment = payments.get(index);
-            pending.refuse(
-                    index,
-                    isSuspended.test(payment.spend().committeeId())
-                            ? RefusalCode.UNAVAILABLE
-                            : checkAdmission(primary.getConfiguration(), payment, spends.get(index)));
+            long[] provenNumbers = findProvenNumbers(spends.get(index));
+            long[] lockNumbers = provenNumbers == null ? readLockNumbers(payment) : provenNumbers;
+            RefusalCode refusal = isSuspended.test(payment.spend().committeeId())
+                    ? RefusalCode.UNAVAILABLE
+                    : checkAdmission(primary.getConfiguration(), payment, lockNumbers);
+            pending.lockNumbers()[index] = lockNumbers;
+            pending.refuse(index, refusal);
+            if (refusal == null) {
+                candidates.add(
+                        provenNumbers != null && VoteRequest.hasProofs(payment)
+                                ? VoteRequest.withoutProofs(payment)
+                                : payment);
+            }
         }
         int[] indexes = pending.getCandidateIndexes();
-        List<Payment> candidates =
-                Arrays.stream(indexes).mapToObj(payments::get).toList();
         validationQueue.submit(caller.connectionId(), candidates, markRequest, result -> {
             switch (result) {
                 case ValidationQueue.Overloaded _ -> refuseCandidates(pending, RefusalCode.OVERLOADED);
@@ -190,33 +210,46 @@ public final class VoteService {
         return null;
     }
 
-    private @Nullable RefusalCode checkAdmission(ShardConfiguration shard, Payment payment, SpendRecord spend) {
+    private @Nullable RefusalCode checkAdmission(ShardConfiguration shard, Payment payment, long[] lockNumbers) {
         if (!shard.range().contains(payment.spend().partitionKey())) {
             return RefusalCode.WRONG_SHARD;
         }
         if (foreignCommitteeIds.contains(payment.spend().committeeId())) {
             return RefusalCode.UNKNOWN_COMMITTEE;
         }
-        if (!VoteRequest.hasProofs(payment)) {
-            // A reopened shard needs the height in the proof.
-            return shard.minLockHeight() == 0 && holdsAllLocks(spend) ? null : RefusalCode.PROOF_REQUIRED;
+        if (lockNumbers.length == 0) {
+            return RefusalCode.PROOF_REQUIRED;
         }
-        for (ProvenLock lock : payment.locks()) {
-            if (lock.proof().getCreationHeight() < shard.minLockHeight()) {
+        for (long lockNumber : lockNumbers) {
+            if (LockNumber.getCreationHeight(lockNumber) < shard.minLockHeight()) {
                 return RefusalCode.LOCK_EXPIRED;
             }
         }
         return null;
     }
 
-    /** A lock enters the table only with a spend that has settled, or whose proof this operator has verified. */
-    private boolean holdsAllLocks(SpendRecord spend) {
-        for (SpendRecord.Range range : spend.ranges()) {
-            if (!store.getTable().containsLock(range.lock())) {
-                return false;
+    /**
+     * Returns the numbers of the locks of {@code spend} if this process has verified a proof of each, otherwise null.
+     * Records alone do not replace a proof, because they may be the remains of a closed lock.
+     */
+    private long @Nullable [] findProvenNumbers(SpendRecord spend) {
+        long[] lockNumbers = new long[spend.ranges().size()];
+        for (int index = 0; index < lockNumbers.length; index++) {
+            lockNumbers[index] =
+                    store.getTable().getProvenNumber(spend.ranges().get(index).lock());
+            if (lockNumbers[index] == LockNumber.NONE) {
+                return null;
             }
         }
-        return true;
+        return lockNumbers;
+    }
+
+    /** Returns the numbers that the unverified proofs of {@code payment} state, or none if it lacks proofs. */
+    private static long[] readLockNumbers(Payment payment) {
+        long[] lockNumbers =
+                new long[VoteRequest.hasProofs(payment) ? payment.locks().size() : 0];
+        Arrays.setAll(lockNumbers, index -> payment.locks().get(index).proof().getLockNumber());
+        return lockNumbers;
     }
 
     private void recordCandidates(PendingRequest pending, ShardPrimary primary) {
@@ -240,10 +273,13 @@ public final class VoteService {
             pending.refusals()[index] = payment.getEarliestFallbackTimeMillis() < minFallbackTimeMillis
                     ? new VoteRefusal(index, RefusalCode.LOCK_EXPIRED, null)
                     : findConflict(index, spend);
+            if (pending.refusals()[index] == null && isAnyLockClosed(pending.lockNumbers()[index])) {
+                pending.refuse(index, RefusalCode.CONFLICT);
+            }
             if (pending.isReversed()) {
-                recordReversal(spend, pending.refusals()[index], spends, refusingRecords);
+                recordReversal(spend, pending.lockNumbers()[index], pending.refusals()[index], spends, refusingRecords);
             } else if (pending.refusals()[index] == null) {
-                store.getTable().addSpend(spend, timeSeconds);
+                store.getTable().addProvenSpend(spend, pending.lockNumbers()[index], timeSeconds);
                 spends.add(spend);
             }
         }
@@ -272,17 +308,41 @@ public final class VoteService {
      */
     private void recordReversal(
             SpendRecord spend,
+            long[] lockNumbers,
             @Nullable VoteRefusal refusal,
             List<SpendRecord> spends,
             Set<SpendRecord> refusingRecords) {
         if (refusal == null) {
-            for (SpendRecord marked : ReversalMarks.createMarkedRecords(spend, formatGate.isMarkBitEnabled())) {
+            for (SpendRecord marked : ReversalMarks.createMarkedRecords(spend, formatGate.isEnabled())) {
                 store.getTable().addSpend(marked, LockStore.getTimeSeconds(environment));
                 spends.add(marked);
             }
         } else if (refusal.code() == RefusalCode.CONFLICT) {
+            recordClosedCoins(spend, lockNumbers);
             refusingRecords.add(Objects.requireNonNull(store.getTable().findRefusingRecord(spend)));
         }
+    }
+
+    /** Gives each closed lock of {@code spend} a record that refuses it, until the lock is closed again. */
+    private void recordClosedCoins(SpendRecord spend, long[] lockNumbers) {
+        for (int index = 0; index < lockNumbers.length; index++) {
+            if (store.getTable().isClosed(lockNumbers[index])) {
+                store.getTable()
+                        .addSpend(
+                                new SpendRecord(
+                                        Hash.ZERO, List.of(spend.ranges().get(index))),
+                                LockStore.getTimeSeconds(environment));
+            }
+        }
+    }
+
+    private boolean isAnyLockClosed(long[] lockNumbers) {
+        for (long lockNumber : lockNumbers) {
+            if (store.getTable().isClosed(lockNumber)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private @Nullable VoteRefusal findConflict(int index, SpendRecord spend) {
@@ -312,8 +372,10 @@ public final class VoteService {
                 getRefusalCounter(refusal.code()).increment();
             }
         }
-        List<Hash> spendIds =
-                pending.request().payments().stream().map(Payment::id).toList();
+        List<Hash> spendIds = new ArrayList<>(pending.spends().size());
+        for (SpendRecord spend : pending.spends()) {
+            spendIds.add(spend.spendId());
+        }
         voteCounter.add((long) spendIds.size() - refusals.size());
         RoutingTable table = replicas.getRoutingTable();
         boolean callerIsStale =

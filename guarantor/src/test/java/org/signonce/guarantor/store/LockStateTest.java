@@ -20,7 +20,7 @@ class LockStateTest {
     private final LockState state = new LockState();
 
     @Test
-    void keepsAllRecordsOfTheLastMinuteAndThenTheSixteenNewest() {
+    void keepsAllRecordsOfTheLastMinuteAndThenTheNewestUnsettledOnes() {
         List<Hash> spendIds = new ArrayList<>();
         for (int index = 0; index < 100; index++) {
             spendIds.add(Hash.createRandom(random));
@@ -28,14 +28,16 @@ class LockStateTest {
             state.addRecord(99 - index, 100 - index, spendIds.getLast(), 1_000 + index / 2);
         }
 
-        state.coalesceOldRecords(ALL_COINS, 1_060, false);
+        state.coalesceOldRecords(ALL_COINS, 1_060, LockState.UNLIMITED);
         assertThat(state.getRecordCount()).isEqualTo(100);
-        state.coalesceOldRecords(ALL_COINS, 1_200, false);
+        state.coalesceOldRecords(IntervalSet.EMPTY, 1_200, 16);
 
         for (int index = 0; index < 100; index++) {
             assertThat(state.conflictsWith(99 - index, 100 - index, spendIds.get(index)))
                     .isEqualTo(index < 84);
         }
+        state.coalesceOldRecords(ALL_COINS, 1_200, LockState.UNLIMITED);
+        assertThat(state.getRecordCount()).isZero();
         assertThat(state.getIntervalCount()).isOne();
     }
 
@@ -46,25 +48,25 @@ class LockStateTest {
             state.addRecord(coin, coin + 1, new Hash(coin, 0, 0, 0), coin);
         }
 
-        state.coalesceOldRecords(IntervalSet.ofBounds(0, 10, 11, 21, 22, 10_000), 20_000, false);
+        state.coalesceOldRecords(IntervalSet.ofBounds(0, 10, 11, 21, 22, 10_000), 20_000, LockState.UNLIMITED);
         state.enforceLimits();
 
         assertThat(LongStream.range(0, 9_900)
                         .filter(coin -> !state.conflictsWith(coin, coin + 1, new Hash(coin, 0, 0, 0))))
                 .containsExactly(9L, 10L, 11L, 21L);
         assertThat(state.conflictsWith(10, 11, Hash.ZERO)).isTrue();
-        assertThat(state.getRecordCount()).isEqualTo(LockState.MIN_EXACT_RECORDS + 1);
+        assertThat(state.getRecordCount()).isEqualTo(1);
         assertThat(state.getIntervalCount()).isEqualTo(3);
     }
 
     @Test
     void keepsGapsSignableUntilTheIntervalCapClosesTheLowest() {
-        int spendCount = LockState.MIN_EXACT_RECORDS + LockState.MAX_INTERVALS + 1;
+        int spendCount = LockState.MAX_INTERVALS + 1;
         for (long index = 0; index < spendCount; index++) {
             state.addRecord(2 * index + 1, 2 * index + 2, Hash.createRandom(random), index);
         }
 
-        state.coalesceOldRecords(IntervalSet.EMPTY, 10_000, true);
+        state.coalesceOldRecords(IntervalSet.EMPTY, 10_000, 0);
         state.enforceLimits();
 
         assertThat(LongStream.range(0, spendCount).filter(gap -> state.conflictsWith(2 * gap, 2 * gap + 1, Hash.ZERO)))
@@ -83,7 +85,7 @@ class LockStateTest {
                 .isFalse();
         assertThat(state.getCoveredAmount()).isEqualTo(50_000);
 
-        state.coalesceOldRecords(ALL_COINS, 5, false);
+        state.coalesceOldRecords(ALL_COINS, 5, LockState.UNLIMITED);
         assertThat(state.getRecordCount()).isEqualTo(LockState.MAX_RECENT_RECORDS);
     }
 
@@ -135,10 +137,11 @@ class LockStateTest {
                 history.add(added);
                 LockState replica = replicas[random.nextInt(2)];
                 replica.addRecord(added.start(), added.end(), added.spendId(), second);
-                replica.coalesceOldRecords(drawSpentRanges(), second, random.nextInt(20) == 0);
+                replica.coalesceOldRecords(
+                        drawSpentRanges(), second, random.nextInt(20) == 0 ? random.nextInt(20) : LockState.UNLIMITED);
             }
             replicas[0].addAll(replicas[1]);
-            replicas[0].coalesceOldRecords(drawSpentRanges(), random.nextInt(300), false);
+            replicas[0].coalesceOldRecords(drawSpentRanges(), random.nextInt(300), LockState.UNLIMITED);
             ByteWriter writer = new ByteWriter();
             replicas[0].write(writer);
             state.read(new ByteReader(new NetworkId(Hash.ZERO), writer.toByteArray()));

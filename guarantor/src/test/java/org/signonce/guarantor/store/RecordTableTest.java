@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,8 +59,9 @@ class RecordTableTest {
         assertOffsets(source, _ -> true);
         List<LockKey> coalescible = new ArrayList<>();
         source.sweep(KeyRange.ALL, 0, 1_000, Integer.MAX_VALUE, coalescible::add);
-        coalescible.forEach(key -> source.coalesceLock(key, IntervalSet.ofBounds(0, Long.MAX_VALUE), 1_000, false));
-        assertThat(source.findLock(keys.getFirst()).getRecordCount()).isEqualTo(LockState.MIN_EXACT_RECORDS);
+        coalescible.forEach(
+                key -> source.coalesceLock(key, IntervalSet.ofBounds(0, Long.MAX_VALUE), 1_000, LockState.UNLIMITED));
+        assertThat(source.findLock(keys.getFirst()).getRecordCount()).isZero();
         addRandomSpends(20_000);
         assertOffsets(source, _ -> true);
     }
@@ -134,11 +137,49 @@ class RecordTableTest {
             source.addSpend(new SpendRecord(new Hash(offset, 0, 0, 0), List.of(range)), 0);
             if (offset % 10_000 == 0) {
                 IntervalSet spentRanges = IntervalSet.ofBounds(1, offset + 2);
-                source.drainBusyLocks().forEach(busy -> source.coalesceLock(busy, spentRanges, 0, false));
+                source.drainBusyLocks().forEach(busy -> source.coalesceLock(busy, spentRanges, 0, LockState.UNLIMITED));
             }
         }
 
         assertThat(source.findLock(key).conflictsWith(0, 1, Hash.ZERO)).isFalse();
+    }
+
+    @Test
+    void keepsNoValueForASettledLockAndCopiesIt() {
+        addRandomSpends(100_000);
+        var allCoins = IntervalSet.ofBounds(0, Long.MAX_VALUE);
+
+        source.applySettlements(new LogEntry.Settlements(
+                61,
+                keys.stream()
+                        .<LockSettlement>map(key -> new LockSettlement.Spent(key, allCoins))
+                        .toList()));
+        copyPass(KeyRange.ALL, 0, () -> {});
+
+        assertThat(List.of(source, target)).allMatch(table -> table.getLiveBytes() <= 80L * keys.size());
+        assertOffsets(target, _ -> true);
+        addRandomSpends(1_000);
+        assertOffsets(source, _ -> true);
+    }
+
+    @Test
+    void copyHoldsEachLockThatClosesDuringItAsRecordsOrAsANumber() {
+        addRandomSpends(40_000);
+        Set<LockKey> closedKeys = new HashSet<>();
+
+        copyPass(
+                KeyRange.ALL,
+                0,
+                () -> random.ints(3, 0, keys.size()).forEach(index -> {
+                    closedKeys.add(keys.get(index));
+                    source.applySettlements(new LogEntry.Settlements(
+                            0, List.of(new LockSettlement.Closed(keys.get(index), 100, List.of(1 + 10_000L * index)))));
+                }));
+
+        assertThat(IntStream.range(0, keys.size()).filter(index -> target.findLock(keys.get(index)) == null))
+                .isNotEmpty()
+                .allMatch(index -> target.isClosed(1 + 10_000L * index) && !target.isClosed(2 + 10_000L * index));
+        assertOffsets(source, key -> !closedKeys.contains(key));
     }
 
     /** A tenth of the spends are of the first lock. */

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
@@ -33,6 +35,7 @@ final class CheatingSender {
     private final List<Payment> sentPayments = new ArrayList<>();
     private final List<Payment> markedPayments = new ArrayList<>();
     private final List<Payment> settledPayments = new ArrayList<>();
+    private final List<PaymentFactory.OwnedLock> closedLocks = new ArrayList<>();
     private long nextOffset;
 
     CheatingSender(SimulatedOperator operator) {
@@ -75,7 +78,8 @@ final class CheatingSender {
                     .call(
                             operator.getMachine(nodeId).getEndpoint(),
                             GuarantorMethods.VOTE,
-                            new VoteRequest(0, List.of(sent)),
+                            new VoteRequest(
+                                    0, List.of(random.nextInt(4) == 0 ? VoteRequest.withoutProofs(sent) : sent)),
                             TIMEOUT,
                             _ -> {});
         }
@@ -96,6 +100,29 @@ final class CheatingSender {
                 markedPayments.add(payment);
             }
         });
+    }
+
+    /** Closes an owner's long-lived lock on the ledger and replaces it. Retries and conflicting spends of it continue. */
+    void closeLock() {
+        int owner = random.nextBoolean() ? 0 : random.nextInt(OWNER_COUNT);
+        List<PaymentFactory.OwnedLock> locks = locksByOwner.get(owner);
+        operator.closeLock(locks.getFirst());
+        closedLocks.add(locks.getFirst());
+        var successor = payments.createLock(locks.getFirst().ownerKey(), operator.getLedgerHeight(), 3_600_000);
+        locksById.put(successor.id(), successor);
+        locksByOwner.set(owner, List.of(successor, locks.getLast()));
+    }
+
+    /** Returns, for each closed lock that has had a vote, a spend of coins that the operator has never seen. */
+    List<Payment> createClosedLockPayments() {
+        Set<Hash> votedLockIds = operator.getMonitor().getVotedPayments().stream()
+                .flatMap(payment -> payment.spend().inputs().stream())
+                .map(Input::lockId)
+                .collect(Collectors.toSet());
+        return closedLocks.stream()
+                .filter(lock -> votedLockIds.contains(lock.id()))
+                .map(lock -> payments.createPayment(lock, allocateOffset(), AMOUNT))
+                .toList();
     }
 
     /** Returns the payments that are marked as reversed, and a spend that conflicts with each settled one. */

@@ -17,22 +17,27 @@ import org.signonce.simulator.common.Counters;
 /**
  * One seeded run of one operator with its production controller, under faults, competing drivers and a cheating sender.
  * Safety is checked at every vote. When the faults stop, every shard must sign again and refuse a conflicting spend for
- * each vote and each settled spend of the run, and every spend that it has marked as reversed.
+ * each vote and each settled spend of the run, and every spend that it has marked as reversed. In a third of the
+ * seeds, locks close and the wall clocks run fast enough for the nodes to delete them.
  */
 public final class GuarantorScenario {
     static final String FORBIDDEN_VOTE = "vote for a reversed spend or for settled coins";
+    static final String CLOSED_LOCK_VOTE = "vote for a closed lock";
 
     private static final Duration FAULT_PERIOD = Duration.ofSeconds(8);
     private static final Duration FEED_DEADLINE = Duration.ofSeconds(3);
+    private static final Duration CLOSING_DEADLINE = Duration.ofSeconds(10);
     private static final int MAX_RECOVERY_ATTEMPTS = 30;
     private static final ControllerConfig CONTROLLER_CONFIG =
-            new ControllerConfig(3, 100, 400, 20_000, 2_000, 5_000, 2, false, List.of());
+            new ControllerConfig(3, 100, 400, 20_000, 2_000, 5_000, 4_000_000, 2, false, List.of());
 
     private final SimulatedOperator operator;
     private final Simulation simulation;
     private final RandomGenerator random;
     private final Counters counters = new Counters();
+    private final boolean closesLocks;
     private boolean faultsActive = true;
+    private Duration clockOffset = Duration.ZERO;
 
     /** Prepares a run whose node processes get their environments through {@code nodeDecorator}. */
     public GuarantorScenario(long seed, UnaryOperator<Environment> nodeDecorator) {
@@ -40,6 +45,7 @@ public final class GuarantorScenario {
                 seed, 4 + Math.floorMod(seed, 3), 1 + Math.floorMod(seed, 2), CONTROLLER_CONFIG, nodeDecorator);
         simulation = operator.getSimulation();
         random = simulation.getRandom();
+        closesLocks = Math.floorMod(seed / 6, 3) == 1;
     }
 
     /** Runs {@code seed} and returns counts of what happened; throws {@link SimulationFailure} on a violation. */
@@ -55,6 +61,10 @@ public final class GuarantorScenario {
         repeatDuringFaults(400, sender::settleOrReversePayment);
         repeatDuringFaults(random.nextLong(400, 2_500), faults::injectFault);
         repeatDuringFaults(random.nextLong(60, 2_000), new RandomDriver(operator, counters)::startReconfiguration);
+        if (closesLocks) {
+            repeatDuringFaults(1_500, sender::closeLock);
+            repeatDuringFaults(1_500, () -> advanceClocks(Duration.ofSeconds(70)));
+        }
         simulation.runFor(FAULT_PERIOD);
 
         faultsActive = false;
@@ -63,6 +73,9 @@ public final class GuarantorScenario {
             faults.cutAllPower();
         }
         checkRecovery(sender);
+        if (closesLocks) {
+            checkClosedLocks(sender, faults);
+        }
         counters.add("votes", operator.getMonitor().getVotedPayments().size());
         counters.add("conflict_refusals", operator.getMonitor().getConflictRefusalCount());
         counters.add("activations", operator.getShardMap().getMap().version() - 1);
@@ -88,6 +101,23 @@ public final class GuarantorScenario {
             throw simulation.createFailure("%s: %d spends".formatted(FORBIDDEN_VOTE, forbiddenVoteCount), null);
         }
         counters.add("forbidden_spends_refused", forbiddenPayments.size());
+    }
+
+    private void checkClosedLocks(CheatingSender sender, OperatorFaults faults) {
+        // Beyond any record time that a clock fault has caused.
+        advanceClocks(Duration.ofDays(2));
+        simulation.runFor(CLOSING_DEADLINE);
+        faults.cutAllPower();
+        List<Payment> payments = sender.createClosedLockPayments();
+        if (sender.requestUntilAnswered(payments, MAX_RECOVERY_ATTEMPTS) > 0) {
+            throw simulation.createFailure(CLOSED_LOCK_VOTE, null);
+        }
+        counters.add("closed_locks_refused", payments.size());
+    }
+
+    private void advanceClocks(Duration step) {
+        clockOffset = clockOffset.plus(step);
+        operator.getNodeIds().forEach(nodeId -> operator.getMachine(nodeId).setWallClockOffset(clockOffset));
     }
 
     private void setUnreliability(double probability) {

@@ -18,8 +18,10 @@ import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.TimeReply;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.crypto.MerklePath;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.simulated.Simulation;
@@ -36,6 +38,7 @@ public final class PaymentFactory {
     private final RandomGenerator random;
     private final SigningKey ledgerKey;
     private final NetworkParameters parameters;
+    private long lockCount;
 
     public PaymentFactory(long seed) {
         random = new SplittableRandom(seed);
@@ -78,13 +81,27 @@ public final class PaymentFactory {
         LockTerms terms = new LockTerms(ownerKey.getPublicKey(), 0, parameters.genesisTimeMillis() + lifetimeMillis);
         Lock lock = new Lock(terms, LOCK_AMOUNT, Hash.createRandom(random));
         Hash lockId = lock.computeId(parameters.networkId());
-        MerkleTree tree = MerkleTree.build(parameters.networkId(), List.of(lockId));
-        BatchHeader header =
-                new BatchHeader(height, parameters.getBatchTimeMillis(height), Hash.ZERO, tree.getRoot(), Hash.ZERO);
+        MerklePath path = createUniquePath();
+        BatchHeader header = new BatchHeader(
+                height,
+                parameters.getBatchTimeMillis(height),
+                Hash.ZERO,
+                path.computeRoot(parameters.networkId(), lockId),
+                Hash.ZERO);
         SignedHeader signedHeader =
                 SignedHeader.sign(parameters.networkId(), header, SignedHeader.Status.CONFIRMED, ledgerKey);
-        return new OwnedLock(
-                ownerKey, lockId, new ProvenLock(lock, new LockProof.BatchInclusion(tree.getPath(0), signedHeader)));
+        return new OwnedLock(ownerKey, lockId, new ProvenLock(lock, new LockProof.BatchInclusion(path, signedHeader)));
+    }
+
+    /** As on a ledger, no two locks have the same position. */
+    private MerklePath createUniquePath() {
+        long position = ++lockCount;
+        int depth = Long.SIZE - 1 - Long.numberOfLeadingZeros(position);
+        ByteWriter writer = new ByteWriter()
+                .writeVarint(depth)
+                .writeVarint(position ^ (1L << depth))
+                .writeRaw(new byte[depth * Hash.BYTES]);
+        return MerklePath.readFrom(new ByteReader(parameters.networkId(), writer.toByteArray()));
     }
 
     /** Creates a payment with a new payment ID, so two calls with equal arguments return conflicting payments. */

@@ -80,6 +80,7 @@ public final class SimulatedOperator {
     private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
     private final Map<String, NodeProcess> processes = new HashMap<>();
     private final List<SettledRange> settledRanges = new ArrayList<>();
+    private final Map<Long, List<Long>> closedNumbersByIdWord = new HashMap<>();
 
     private int feedPageRanges = 8;
 
@@ -214,6 +215,12 @@ public final class SimulatedOperator {
         }
     }
 
+    /** Makes the ledger report that every coin of {@code lock} is consumed, by spends that are in no feed. */
+    public void closeLock(PaymentFactory.OwnedLock lock) {
+        closedNumbersByIdWord.put(
+                lock.id().word0(), List.of(lock.provenLock().proof().getLockNumber()));
+    }
+
     public void setFeedPageRanges(int rangeCount) {
         feedPageRanges = rangeCount;
     }
@@ -244,6 +251,11 @@ public final class SimulatedOperator {
                 LedgerMethods.GET_SPENT_RANGES,
                 (_, locks, responder) ->
                         responder.respond(Collections.nCopies(locks.size(), IntervalSet.ofBounds(0, Long.MAX_VALUE))));
+        network.register(
+                LedgerMethods.GET_CLOSED_LOCK_NUMBERS,
+                (_, locks, responder) -> responder.respond(locks.stream()
+                        .map(lock -> closedNumbersByIdWord.getOrDefault(lock.idWord0(), List.of()))
+                        .toList()));
         return machine.getEndpoint();
     }
 }

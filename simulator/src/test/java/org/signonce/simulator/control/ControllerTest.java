@@ -128,6 +128,19 @@ class ControllerTest {
     }
 
     @Test
+    void splitsALargeShardUntilEachNodeHoldsItsShareOfTheLocks() {
+        startOperator(1, 500, createConfig(Map.of("split_lock_count", 20, "rebalance_delay_millis", 1_000)));
+
+        simulation.runFor(Duration.ofMinutes(3));
+
+        assertThat(listShards()).hasSize(4);
+        assertThat(operator.getNodeIds())
+                .allSatisfy(nodeId -> assertThat(
+                                (Long) operator.getNode(nodeId).getStatus().get("lock_count"))
+                        .isBetween(340L, 410L));
+    }
+
+    @Test
     void optionallyResumesOnTheSurvivorsAndThenAddsAThirdMember() {
         startOperator(1, 16, createConfig(Map.of("fail_over_to_survivors", true)));
         List<String> members = listShards().getFirst().getNodeIds();

@@ -16,12 +16,17 @@ import org.signonce.guarantor.member.InstallRequest;
 import org.signonce.guarantor.member.LockPageResponse;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.member.MemberState;
+import org.signonce.guarantor.member.SettleRequest;
+import org.signonce.guarantor.store.LockPage;
+import org.signonce.guarantor.store.LockSettlement;
+import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.simulated.SimulationFailure;
@@ -55,6 +60,65 @@ class MutationTest {
     @Test
     void findsAForbiddenVoteWhenAPrimaryResumesTheFeedTooFarAhead() {
         assertViolationIsFound(GuarantorScenario.FORBIDDEN_VOTE, MutationTest::overstateFeedProgress);
+    }
+
+    @Test
+    void findsADoubleSignatureWhenCopiesOmitClosedLocks() {
+        assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::omitClosedLocksFromCopies);
+    }
+
+    @Test
+    void findsADoubleSignatureWhenALockClosesUnderAnotherNumber() {
+        assertViolationIsFound(
+                SignOnceMonitor.DOUBLE_SIGNATURE,
+                environment -> rewriteClosures(
+                        environment,
+                        closed -> new LockSettlement.Closed(
+                                closed.lock(), closed.fallbackTimeMillis(), List.of(Long.MAX_VALUE))));
+    }
+
+    @Test
+    void findsADoubleSignatureWhenAClosedLockExpiresEarly() {
+        assertViolationIsFound(
+                SignOnceMonitor.DOUBLE_SIGNATURE,
+                environment -> rewriteClosures(
+                        environment, closed -> new LockSettlement.Closed(closed.lock(), 0, closed.lockNumbers())));
+    }
+
+    @Test
+    void findsAVoteForAClosedLockWhenMembersRefuseToCloseIt() {
+        assertViolationIsFound(
+                GuarantorScenario.CLOSED_LOCK_VOTE,
+                environment -> Decorators.wrapHandler(
+                        environment,
+                        MemberMethods.SETTLE,
+                        _ -> (_, _, responder) -> responder.fail(ErrorCode.UNAVAILABLE, "mutation")));
+    }
+
+    private static Environment omitClosedLocksFromCopies(Environment environment) {
+        return Decorators.rewriteResponses(
+                environment,
+                MemberMethods.READ_PAGE,
+                response -> response.page().locks() instanceof LogEntry.ClosedLocks closed
+                        ? new LockPageResponse(
+                                response.source(),
+                                response.state(),
+                                response.sequence(),
+                                new LockPage(
+                                        new LogEntry.ClosedLocks(closed.floorMillis(), new byte[0]),
+                                        response.page().next()),
+                                response.summary())
+                        : response);
+    }
+
+    private static Environment rewriteClosures(Environment environment, UnaryOperator<LockSettlement.Closed> rewriter) {
+        return Decorators.wrapHandler(environment, MemberMethods.SETTLE, handler -> (caller, request, responder) -> {
+            List<LockSettlement> locks = request.entry().locks().stream()
+                    .map(lock -> lock instanceof LockSettlement.Closed closed ? rewriter.apply(closed) : lock)
+                    .toList();
+            var entry = new LogEntry.Settlements(request.entry().timeSeconds(), locks);
+            handler.handle(caller, new SettleRequest(request.shardId(), entry), responder);
+        });
     }
 
     private static Environment removeMarks(Environment environment) {

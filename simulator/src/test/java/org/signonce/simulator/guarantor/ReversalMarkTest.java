@@ -46,9 +46,11 @@ class ReversalMarkTest extends OperatorFixture {
         List<Payment> batch = LongStream.range(0, 40)
                 .mapToObj(index -> payments.createPayment(lock, 10 * index, 10))
                 .toList();
-        assertVoted(batch);
-        batch.forEach(operator::settlePayment);
+        assertVoted(batch.subList(0, 39));
+        batch.subList(0, 39).forEach(operator::settlePayment);
         simulation.runFor(Duration.ofSeconds(65));
+        assertVoted(batch.getLast());
+        operator.settlePayment(batch.getLast());
 
         List<VoteOutcome> outcomes = markReversed(List.of(batch.getFirst(), batch.getLast()));
 
@@ -127,9 +129,10 @@ class ReversalMarkTest extends OperatorFixture {
 
         restartNodes("n3");
         awaitMarkBits();
-        markReversed(batch.subList(1, batch.size()));
-        batch.forEach(operator::settlePayment);
+        markReversed(batch.subList(1, 39));
+        batch.subList(0, 39).forEach(operator::settlePayment);
         simulation.runFor(Duration.ofSeconds(65));
+        markReversed(batch.subList(39, 40));
         restartNodes("n0", "n1", "n2");
         moveShard("n3", "n1", "n2");
 

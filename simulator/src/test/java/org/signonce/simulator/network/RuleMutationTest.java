@@ -191,7 +191,7 @@ class RuleMutationTest {
     }
 
     private static void disableMarkBits(Testbed testbed) {
-        testbed.simulation.getNetwork().dropMessages(message -> message.hasMethod(RecordFormatGate.GET_MARK_BIT_STATE));
+        testbed.simulation.getNetwork().dropMessages(message -> message.hasMethod(RecordFormatGate.GET_FORMAT_STATE));
     }
 
     /** Guarantors take their own record of a spend for another one, and gateways get no answer to their lookups. */

@@ -20,8 +20,8 @@ import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.crypto.SignatureHint;
 
 /**
- * A batch of payments of one shard. A payment may travel {@link #withoutProofs}: a guarantor that holds a record of each
- * of its locks has verified their proofs before, and any other answers {@code PROOF_REQUIRED}.
+ * A batch of payments of one shard. A payment may travel {@link #withoutProofs}: a primary that has verified the proof
+ * of each of its locks votes for it, and any other answers {@code PROOF_REQUIRED}.
  *
  * @param routingVersion the version of the caller's routing table, or 0 if it has none
  */

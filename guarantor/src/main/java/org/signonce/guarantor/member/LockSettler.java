@@ -1,0 +1,159 @@
+package org.signonce.guarantor.member;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.guarantor.config.GuarantorConfig;
+import org.signonce.guarantor.map.NodeEntry;
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.store.LockKey;
+import org.signonce.guarantor.store.LockSettlement;
+import org.signonce.guarantor.store.LockState;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LogEntry;
+import org.signonce.guarantor.store.RecordTable;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.api.ledger.LockReference;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+
+/**
+ * Asks the ledger about locks, coalesces their old records whose coins it shows as spent, and closes the locks that have
+ * no coin left. Any other record may belong to a failed tap, whose money returns only if this operator can still vote for
+ * it. The results go to all members of the shard, so that the ledger is asked once for each operator.
+ *
+ * <p>It leaves a sealed shard alone, because a copy of it is verified against totals that a settlement would change.
+ */
+final class LockSettler {
+    private final Environment environment;
+    private final LockStore store;
+    private final RecordTable table;
+    private final ReplicaSet replicas;
+    private final RecordFormatGate formatGate;
+    private final LedgerClient ledger;
+    private final boolean hasLedger;
+    private final Duration replicationTimeout;
+
+    LockSettler(
+            Environment environment,
+            GuarantorConfig config,
+            NetworkDirectory directory,
+            LockStore store,
+            ReplicaSet replicas,
+            RecordFormatGate formatGate) {
+        this.environment = environment;
+        this.store = store;
+        this.table = store.getTable();
+        this.replicas = replicas;
+        this.formatGate = formatGate;
+        this.ledger = new LedgerClient(environment, directory, Duration.ZERO);
+        this.hasLedger = !directory.ledgerPartitions().isEmpty();
+        this.replicationTimeout = Duration.ofMillis(config.replicationTimeoutMillis());
+    }
+
+    /** Passes {@code callback} the number of locks that it has closed, or empty if the ledger did not answer. */
+    void settleLocks(ShardConfiguration shard, List<LockKey> locks, Consumer<OptionalInt> callback) {
+        if (!hasLedger) {
+            environment.execute(() -> callback.accept(OptionalInt.empty()));
+            return;
+        }
+        ledger.getSpentRanges(toReferences(locks), result -> {
+            if (result instanceof CallResult.Success<List<IntervalSet>>(List<IntervalSet> spentRanges)) {
+                closeLocks(
+                        shard,
+                        replicas.isServing(shard) ? coalesceLocks(shard, locks, spentRanges) : List.of(),
+                        closedCount -> callback.accept(OptionalInt.of(closedCount)));
+            } else {
+                callback.accept(OptionalInt.empty());
+            }
+        });
+    }
+
+    /** Returns the locks that are not live on the ledger and have no exact record left. */
+    private List<LockKey> coalesceLocks(ShardConfiguration shard, List<LockKey> locks, List<IntervalSet> spentRanges) {
+        List<LockSettlement> settlements = new ArrayList<>();
+        for (int index = 0; index < locks.size(); index++) {
+            if (spentRanges.get(index).getIntervalCount() > 0 && table.isCoalescible(locks.get(index))) {
+                settlements.add(new LockSettlement.Spent(locks.get(index), spentRanges.get(index)));
+            }
+        }
+        var entry = new LogEntry.Settlements(LockStore.getTimeSeconds(environment), settlements);
+        table.applySettlements(entry);
+        if (!formatGate.isEnabled()) {
+            return List.of();
+        }
+        if (!settlements.isEmpty()) {
+            // Without the entry, a replay would hold every record of the log at once.
+            store.append(entry);
+            sendToMembers(shard, entry, _ -> {});
+        }
+        return IntStream.range(0, locks.size())
+                .filter(index -> spentRanges.get(index).contains(0, Long.MAX_VALUE))
+                .mapToObj(locks::get)
+                .filter(lock -> table.findLock(lock) instanceof LockState state && state.getRecordCount() == 0)
+                .toList();
+    }
+
+    /** This member closes a lock last, so that it tries again as long as another member may have missed the entry. */
+    private void closeLocks(ShardConfiguration shard, List<LockKey> locks, IntConsumer callback) {
+        ledger.getClosedLockNumbers(toReferences(locks), result -> {
+            List<LockSettlement> closures = new ArrayList<>();
+            if (result instanceof CallResult.Success<List<List<Long>>>(List<List<Long>> numbers)) {
+                for (int index = 0; index < locks.size(); index++) {
+                    long fallbackTimeMillis = table.getFallbackTimeMillis(locks.get(index), -1);
+                    if (fallbackTimeMillis >= 0 && !numbers.get(index).isEmpty()) {
+                        closures.add(
+                                new LockSettlement.Closed(locks.get(index), fallbackTimeMillis, numbers.get(index)));
+                    }
+                }
+            }
+            if (closures.isEmpty()) {
+                callback.accept(0);
+                return;
+            }
+            var entry = new LogEntry.Settlements(LockStore.getTimeSeconds(environment), closures);
+            sendToMembers(shard, entry, isDurable -> {
+                boolean isClosed = isDurable && replicas.isServing(shard);
+                if (isClosed) {
+                    store.write(entry);
+                }
+                callback.accept(isClosed ? closures.size() : 0);
+            });
+        });
+    }
+
+    /** Tells {@code callback} whether every other member has fsynced {@code entry}. */
+    private void sendToMembers(ShardConfiguration shard, LogEntry.Settlements entry, Consumer<Boolean> callback) {
+        List<NodeEntry> members = replicas.listPeers().stream()
+                .filter(peer -> shard.findMember(peer.nodeId()).isPresent())
+                .toList();
+        if (members.isEmpty()) {
+            callback.accept(true);
+        }
+        EncodedRequest<Empty> request =
+                EncodedRequest.of(MemberMethods.SETTLE, new SettleRequest(shard.getId(), entry));
+        List<Boolean> successes = new ArrayList<>();
+        for (NodeEntry member : members) {
+            environment.getNetwork().call(member.endpoint(), request, replicationTimeout, result -> {
+                successes.add(result instanceof CallResult.Success);
+                if (successes.size() == members.size()) {
+                    callback.accept(!successes.contains(false));
+                }
+            });
+        }
+    }
+
+    private static List<LockReference> toReferences(List<LockKey> locks) {
+        return locks.stream()
+                .map(lock -> new LockReference(lock.partitionKey(), lock.idHigh(), lock.idLow()))
+                .toList();
+    }
+}

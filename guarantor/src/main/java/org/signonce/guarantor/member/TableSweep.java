@@ -1,0 +1,152 @@
+package org.signonce.guarantor.member;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.config.GuarantorConfig;
+import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.store.LockKey;
+import org.signonce.guarantor.store.LockState;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.RecordTable;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Counter;
+
+/**
+ * One pass over the shards that a node serves. It deletes the expired locks and settles those with old records. Its steps
+ * are spread over a round, so that it causes no burst of work here or of queries at the ledger.
+ */
+final class TableSweep {
+    private static final int LOCKS_PER_STEP = 2_048;
+    private static final long MIN_STEP_DELAY_MILLIS = 2;
+    private static final long MAX_STEP_DELAY_MILLIS = 50;
+    private static final int MAX_QUERIES_IN_FLIGHT = 32;
+    /** A backup leaves a lock to the primary for this many rounds, and then assumes that it has missed the result. */
+    private static final int BACKUP_LAG_ROUNDS = 4;
+
+    private final Environment environment;
+    private final GuarantorConfig config;
+    private final RecordTable table;
+    private final ReplicaSet replicas;
+    private final LockSettler settler;
+    private final Duration roundInterval;
+    private final Runnable onFinished;
+    private final Deque<ShardConfiguration> pendingShards;
+    private final long lockCount;
+    private final boolean isTableFull;
+    private final Counter forcedCounter;
+    private final List<LockKey> dueLocks = new ArrayList<>();
+    private @Nullable KeyRange remainingKeys;
+    private int queryCount;
+    private long unsettledRecordCount;
+    private boolean hasQueryFailed;
+
+    TableSweep(
+            Environment environment,
+            GuarantorConfig config,
+            RecordTable table,
+            ReplicaSet replicas,
+            LockSettler settler,
+            Duration roundInterval,
+            Runnable onFinished) {
+        this.environment = environment;
+        this.config = config;
+        this.table = table;
+        this.replicas = replicas;
+        this.settler = settler;
+        this.roundInterval = roundInterval;
+        this.onFinished = onFinished;
+        this.pendingShards = new ArrayDeque<>(replicas.listServedShards());
+        this.lockCount = Math.max(1, table.countLocks(KeyRange.ALL));
+        this.isTableFull = table.getLiveBytes() > config.maxTableBytes();
+        this.forcedCounter = environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_guarantor_forced_coalescings_total",
+                        "Locks whose old records were coalesced without waiting for their settlement.");
+    }
+
+    void runStep() {
+        ShardConfiguration shard = pendingShards.peek();
+        if (shard == null && queryCount == 0) {
+            onFinished.run();
+            return;
+        }
+        long sweptCount = shard == null || queryCount >= MAX_QUERIES_IN_FLIGHT ? 0 : sweepKeys(shard);
+        // Half of the round is left for the work of the steps.
+        long delayMillis = Math.clamp(
+                roundInterval.toMillis() * sweptCount / lockCount / 2, MIN_STEP_DELAY_MILLIS, MAX_STEP_DELAY_MILLIS);
+        environment.schedule(Duration.ofMillis(delayMillis), this::runStep);
+    }
+
+    /** Returns the number of locks in the swept keys. */
+    private long sweepKeys(ShardConfiguration shard) {
+        KeyRange keys = remainingKeys == null ? shard.range() : remainingKeys;
+        Replica replica = replicas.findReplica(shard.getId());
+        remainingKeys = replica == null
+                ? null
+                : table.sweep(
+                        keys,
+                        replica.getCommittedFloorMillis(),
+                        LockStore.getTimeSeconds(environment)
+                                - (replica.getPrimary() == null ? BACKUP_LAG_ROUNDS * roundInterval.toSeconds() : 0),
+                        LOCKS_PER_STEP,
+                        dueLocks::add);
+        while (dueLocks.size() >= (remainingKeys == null ? 1 : LedgerMethods.MAX_LOCK_REFERENCES)) {
+            List<LockKey> batch =
+                    dueLocks.subList(Math.max(0, dueLocks.size() - LedgerMethods.MAX_LOCK_REFERENCES), dueLocks.size());
+            settleBatch(shard, List.copyOf(batch));
+            batch.clear();
+        }
+        if (remainingKeys == null) {
+            pendingShards.remove();
+        }
+        return table.countLocks(remainingKeys == null ? keys : new KeyRange(keys.start(), remainingKeys.start()));
+    }
+
+    /** After a failure, one query at a time tests the ledger, so that the sweep does not wait for many timeouts. */
+    private void settleBatch(ShardConfiguration shard, List<LockKey> locks) {
+        if (hasQueryFailed && queryCount > 0) {
+            limitUnsettledRecords(shard, locks);
+            return;
+        }
+        queryCount++;
+        settler.settleLocks(shard, locks, closedCount -> {
+            queryCount--;
+            hasQueryFailed = closedCount.isEmpty();
+            limitUnsettledRecords(shard, locks);
+        });
+    }
+
+    /** Without these bounds, a long outage of the ledger would exhaust the memory. */
+    private void limitUnsettledRecords(ShardConfiguration shard, List<LockKey> locks) {
+        if (!replicas.isServing(shard)) {
+            return;
+        }
+        long nowSeconds = LockStore.getTimeSeconds(environment);
+        for (LockKey lock : locks) {
+            int oldCount = table.coalesceLock(lock, IntervalSet.EMPTY, nowSeconds, LockState.UNLIMITED);
+            int maxCount = getMaxUnsettledCount();
+            if (oldCount > maxCount) {
+                forcedCounter.increment();
+                oldCount = table.coalesceLock(lock, IntervalSet.EMPTY, nowSeconds, maxCount);
+            }
+            unsettledRecordCount += Math.max(0, oldCount - RecordTable.PROTECTED_RECORDS);
+        }
+    }
+
+    private int getMaxUnsettledCount() {
+        if (isTableFull) {
+            return 0;
+        }
+        return unsettledRecordCount >= config.maxUnsettledRecords()
+                ? RecordTable.PROTECTED_RECORDS
+                : LockState.UNLIMITED;
+    }
+}
