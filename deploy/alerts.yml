@@ -37,6 +37,11 @@ groups:
         expr: min_over_time(signonce_heap_used_bytes[10m]) / signonce_heap_limit_bytes > 0.85
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps 85% of its heap in use.", runbook: "Memory runs out"}
+      - alert: LockTableFull
+        expr: signonce_guarantor_table_bytes / signonce_guarantor_max_table_bytes > 0.75
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} may lack the memory for the locks of a failed node.", runbook: "Memory runs out"}
       - alert: SlowPayments
         expr: histogram_quantile(0.99, rate(signonce_gateway_accept_latency_seconds_bucket[5m])) > 0.2
         for: 5m
