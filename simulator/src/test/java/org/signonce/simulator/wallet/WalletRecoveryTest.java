@@ -264,8 +264,10 @@ class WalletRecoveryTest {
                         .withQuorum(5, 7)
                         .withColluders(3));
         // Three false offsets exceed what a wallet tolerates at 5-of-7, and each colluder lies at random.
-        shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(GuarantorMethods.GET_OFFSETS)
-                && message.source().organization().equals("operator-0"));
+        shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(GuarantorMethods.GET_OFFSETS)
+                        && message.source().organization().equals("operator-0"));
         Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         shop.await(first.wallet.awaitDurable());
         SimulatedDisk backup = first.machine.getDisk().copyDurable();
