@@ -32,6 +32,8 @@ public final class SimulatedEnvironment implements Environment {
     private final List<SimulatedIoQueue> ioQueues = new ArrayList<>();
     private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
     private @Nullable Storage storage;
+    private long busyUntilNanos;
+    private int scheduledDrainCount;
     private boolean isPaused;
     private boolean isStopped;
 
@@ -78,6 +80,21 @@ public final class SimulatedEnvironment implements Environment {
 
     @Override
     public <T> void offload(Supplier<T> work, Consumer<T> callback) {
+        chargeCpu(machine.getCpuCosts().offloadedItemNanos());
+        scheduleWork(work, callback);
+    }
+
+    @Override
+    public <T> void offloadIfLarge(int itemCount, Supplier<T> work, Consumer<T> callback) {
+        chargeCpu(itemCount * machine.getCpuCosts().offloadedItemNanos());
+        if (itemCount >= MIN_OFFLOADED_ITEMS) {
+            scheduleWork(work, callback);
+        } else {
+            callback.accept(work.get());
+        }
+    }
+
+    private <T> void scheduleWork(Supplier<T> work, Consumer<T> callback) {
         scheduleAfter(machine.getOffloadLatency(), () -> {
             T result = work.get();
             execute(() -> callback.accept(result));
@@ -130,10 +147,28 @@ public final class SimulatedEnvironment implements Environment {
         simulation.scheduleNanos(delay.drawNanos(random), () -> dispatchTask(task));
     }
 
-    /** Runs {@code task} now, or after the tasks that a pause has deferred. */
+    void chargeMessage(int bodyBytes) {
+        CpuCosts costs = machine.getCpuCosts();
+        chargeCpu(costs.messageNanos() + bodyBytes * costs.byteNanos());
+    }
+
+    private void chargeCpu(long nanos) {
+        busyUntilNanos = Math.max(busyUntilNanos, simulation.getNowNanos()) + nanos;
+    }
+
+    private boolean isBusy() {
+        return simulation.getNowNanos() < busyUntilNanos;
+    }
+
+    /** Runs {@code task} now, or after the tasks that a pause or a busy CPU has deferred. */
     void dispatchTask(Runnable task) {
         if (isPaused || !deferredTasks.isEmpty()) {
             deferredTasks.add(task);
+        } else if (isBusy()) {
+            deferredTasks.add(task);
+            if (scheduledDrainCount == 0) {
+                runDeferredTasks();
+            }
         } else {
             runTask(task);
         }
@@ -158,10 +193,14 @@ public final class SimulatedEnvironment implements Environment {
     }
 
     private void runDeferredTasks() {
-        simulation.scheduleNanos(0, () -> {
+        scheduledDrainCount++;
+        simulation.scheduleNanos(busyUntilNanos - simulation.getNowNanos(), () -> {
+            scheduledDrainCount--;
             if (!isPaused && !deferredTasks.isEmpty()) {
                 runDeferredTasks();
-                runTask(deferredTasks.remove());
+                if (!isBusy()) {
+                    runTask(deferredTasks.remove());
+                }
             }
         });
     }

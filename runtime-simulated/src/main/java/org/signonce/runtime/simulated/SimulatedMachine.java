@@ -19,6 +19,7 @@ public final class SimulatedMachine {
     private @Nullable String haltReason;
     private DelayRange diskLatency = DEFAULT_DISK_LATENCY;
     private DelayRange offloadLatency = DEFAULT_OFFLOAD_LATENCY;
+    private CpuCosts cpuCosts = CpuCosts.NONE;
     private long segmentBytes = 4 << 10;
     private long wallOffsetMillis;
     private boolean isHaltAllowed;
@@ -94,6 +95,11 @@ public final class SimulatedMachine {
         this.offloadLatency = offloadLatency;
     }
 
+    /** Makes work take virtual time, during which the process's messages, timers and tasks wait in one queue. */
+    public void setCpuCosts(CpuCosts cpuCosts) {
+        this.cpuCosts = cpuCosts;
+    }
+
     /** Sets the log segment size of later processes. The default is small, so that short runs reuse segments. */
     public void setSegmentBytes(long segmentBytes) {
         this.segmentBytes = segmentBytes;
@@ -149,6 +155,10 @@ public final class SimulatedMachine {
 
     DelayRange getOffloadLatency() {
         return offloadLatency;
+    }
+
+    CpuCosts getCpuCosts() {
+        return cpuCosts;
     }
 
     long getSegmentBytes() {

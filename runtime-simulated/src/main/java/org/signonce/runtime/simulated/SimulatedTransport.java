@@ -12,6 +12,7 @@ import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.transport.Transport;
+import org.signonce.runtime.transport.Transport.ReplyChannel;
 
 /** Connects one process to the simulated network. A machine with power but no process refuses connections. */
 final class SimulatedTransport implements Transport {
@@ -35,6 +36,7 @@ final class SimulatedTransport implements Transport {
     @Override
     public Cancellable send(Endpoint endpoint, EncodedRequest<?> request, Consumer<CallResult<byte[]>> onReply) {
         if (!environment.isStopped()) {
+            environment.chargeMessage(request.body().length);
             Message message = new Message(localEndpoint, endpoint, simulation.getNetworkId(), request, null);
             simulation.getNetwork().transmit(message, () -> new Exchange(endpoint, request, onReply).deliver());
         }
@@ -49,6 +51,10 @@ final class SimulatedTransport implements Transport {
     /** Fails the requests that this process has received and not answered, as closing its sockets would. */
     void resetConnections() {
         List.copyOf(unansweredExchanges).forEach(exchange -> exchange.refuse("connection reset"));
+    }
+
+    private static int countBodyBytes(CallResult<byte[]> reply) {
+        return reply instanceof CallResult.Success<byte[]> success ? success.value().length : 0;
     }
 
     /** One delivery of a request that this process sent. */
@@ -72,9 +78,12 @@ final class SimulatedTransport implements Transport {
                 server = process;
                 process.getTransport().unansweredExchanges.add(this);
                 arrivalNanos = process.getMonotonicNanos();
-                process.dispatchTask(() -> process.getNetwork()
-                        .decodeRequest(caller, request.method().id(), request.body(), this)
-                        .run());
+                process.dispatchTask(() -> {
+                    process.chargeMessage(request.body().length);
+                    process.getNetwork()
+                            .decodeRequest(caller, request.method().id(), request.body(), this)
+                            .run();
+                });
             } else if (machine == null || machine.hasPower()) {
                 refuse("connection refused");
             }
@@ -88,6 +97,7 @@ final class SimulatedTransport implements Transport {
         public void send(CallResult<byte[]> reply) {
             if (server != null && !server.isStopped()) {
                 server.getTransport().unansweredExchanges.remove(this);
+                server.chargeMessage(countBodyBytes(reply));
                 transmitReply(reply);
             }
         }
@@ -104,7 +114,14 @@ final class SimulatedTransport implements Transport {
 
         private void transmitReply(CallResult<byte[]> reply) {
             Message message = new Message(serverEndpoint, localEndpoint, simulation.getNetworkId(), request, reply);
-            simulation.getNetwork().transmit(message, () -> environment.dispatchTask(() -> onReply.accept(reply)));
+            simulation
+                    .getNetwork()
+                    .transmit(
+                            message,
+                            () -> environment.dispatchTask(() -> {
+                                environment.chargeMessage(countBodyBytes(reply));
+                                onReply.accept(reply);
+                            }));
         }
     }
 }
