@@ -67,7 +67,12 @@ public final class GatewayRouter {
             GatewayLink link =
                     orderedLinks.get(offset < preferredCount ? (firstIndex + offset) % preferredCount : offset);
             // Within one state, an open connection counts most, and then a group of which no member has failed.
-            int cost = 4 * link.getState().compareTo(GatewayLink.State.READY)
+            int cost = 4
+                            * switch (link.getState()) {
+                                case READY -> 0;
+                                case DEGRADED -> 1;
+                                case DOWN -> 2;
+                            }
                     + (offset < KEPT_GATEWAYS ? 0 : 2)
                     + (sharesGroup(link, excluded) ? 1 : 0);
             if (cost < bestCost && !excluded.contains(link.endpoint)) {

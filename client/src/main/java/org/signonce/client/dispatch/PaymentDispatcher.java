@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.Cancellable;
@@ -44,6 +45,7 @@ public final class PaymentDispatcher {
         private int unansweredCount;
         private boolean isHedged;
         private boolean isFinished;
+        private boolean isAccepted;
 
         private Dispatch(
                 PaymentRequest request, long startMillis, long deadlineMillis, Consumer<PaymentOutcome> callback) {
@@ -60,6 +62,7 @@ public final class PaymentDispatcher {
 
         private void finish(PaymentOutcome outcome) {
             isFinished = true;
+            isAccepted = outcome.isAccepted();
             // No reversal follows a wallet's spend, and one gateway's refusal does not cover another's attempt.
             boolean isUndecided = request.credential() == null && gateways.size() > 1 && !outcome.isAccepted();
             callback.accept(isUndecided ? PaymentOutcome.PENDING : outcome);
@@ -210,14 +213,20 @@ public final class PaymentDispatcher {
             long nowMillis = environment.getMonotonicMillis();
             RefusalCode refusal = outcome.refusal();
             boolean isUnavailable = refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.NO_TIME_BOUND;
+            boolean isTimeout = outcome.indicatesOverload() && refusal != RefusalCode.OVERLOADED;
             boolean isLate = nowMillis >= dispatch.deadlineMillis;
             if (isUnavailable) {
                 link.recordUnavailable();
             } else if (!isLate) {
                 link.recordAnswer();
-                lastLatencyMillis = nowMillis - sentMillis;
+                // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times
+                // out.
+                lastLatencyMillis = isTimeout ? lastLatencyMillis / 2 : nowMillis - sentMillis;
             }
-            if (outcome.indicatesOverload() && dispatch.request.credential() != null) {
+            if (isTimeout && dispatch.isAccepted && link.endpoint.equals(dispatch.gateways.getFirst())) {
+                // Another gateway had capacity, so the advice of this one concerns only its own fault.
+                throttle.recordAdvice(AdvisedOutcomes.ADMIT_ALL);
+            } else if (outcome.indicatesOverload() && dispatch.request.credential() != null) {
                 throttle.recordOverload();
             }
             if (dispatch.isFinished) {
