@@ -73,7 +73,13 @@ final class ReversalQueue {
         ReversalRequest queued = queue.size() < MAX_QUEUED_WITH_PROOFS
                 ? request
                 : new ReversalRequest(request.credential(), request.signedSpend(), List.of());
-        queue.addLast(new EncodedReversal(intentId, queued.encode()));
+        var encoded = new EncodedReversal(intentId, queued.encode());
+        // After a refused round only the first one is sent, and a new one must not wait for those that keep failing.
+        if (wasRoundRefused) {
+            queue.addFirst(encoded);
+        } else {
+            queue.addLast(encoded);
+        }
         scheduleRound();
     }
 
