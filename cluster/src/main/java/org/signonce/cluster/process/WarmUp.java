@@ -40,12 +40,12 @@ public final class WarmUp {
     /** Blocks for about {@link #TIMEOUT} at most. A failure only leaves the node slower at first, so it is logged. */
     static void runWarmUp(NodeContext context) {
         Role role = context.config().role();
+        SignatureSupport.describeSlowPaths().forEach(LOG::warn);
         if (TIMEOUT.isZero() || role == Role.WATCHTOWER) {
             return;
         }
         long startNanos = System.nanoTime();
         SignatureSupport.warmUp();
-        SignatureSupport.describeSlowPaths().forEach(LOG::warn);
         if (role == Role.LEDGER) {
             return;
         }
