@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import org.signonce.client.Invoice;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.config.GatewayConfig;
@@ -103,6 +104,15 @@ final class GatewayFixture {
         Payment signPayment(Payee payee) {
             nextOffset += PRICE;
             return signRange(payee, nextOffset - PRICE, PRICE);
+        }
+
+        Payment signInvoice(Invoice invoice) {
+            nextOffset += invoice.amount();
+            return signRange(
+                    new Payee.Account(invoice.merchant()),
+                    nextOffset - invoice.amount(),
+                    invoice.amount(),
+                    invoice.paymentId());
         }
 
         /** Signs another spend of the range that {@code payment} spends. */

@@ -4,10 +4,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -16,21 +23,22 @@ import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.Simulation;
 
-/** Three gateways that record what they receive and answer as a test tells them to. */
+/** Gateways that record what they receive and answer as a test tells them to. */
 final class ScriptedGateways {
-    static final List<Endpoint> ENDPOINTS = List.of(
-            Endpoint.parse("acquirer@gateway-0:1"),
-            Endpoint.parse("acquirer@gateway-1:1"),
-            Endpoint.parse("acquirer@gateway-2:1"));
+    static final List<Endpoint> ENDPOINTS = createEndpoints(3);
 
     record Submission(Endpoint gateway, Hash spendId) {}
 
     final List<Submission> submissions = new ArrayList<>();
     final List<ReversalRequest> reversals = new ArrayList<>();
     final Map<Endpoint, Duration> delayByGateway = new HashMap<>();
+    final Map<Endpoint, PaymentOutcome> outcomeByGateway = new HashMap<>();
+    final Set<Endpoint> coldGateways = new HashSet<>();
+    final Set<GatewayCredential> revokedCredentials = new HashSet<>();
     PaymentOutcome paymentOutcome = PaymentOutcome.ACCEPTED;
     SettlementOutcome reversalOutcome = SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
     int submitCallCount;
@@ -38,18 +46,39 @@ final class ScriptedGateways {
 
     boolean lacksReversalMethod;
 
-    ScriptedGateways(Simulation simulation) {
-        ENDPOINTS.forEach(
+    ScriptedGateways(Simulation simulation, List<Endpoint> endpoints) {
+        endpoints.forEach(
                 endpoint -> serve(endpoint, simulation.addMachine(endpoint).boot()));
     }
 
+    static List<Endpoint> createEndpoints(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Endpoint("acquirer", "gateway-" + index, 1))
+                .toList();
+    }
+
+    static NetworkDirectory createDirectory(TestNetwork network, List<Endpoint> endpoints) {
+        return new NetworkDirectory(
+                network.parameters,
+                List.of(),
+                List.of(),
+                List.of(network.committee),
+                List.of(new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:1"), null)),
+                endpoints.stream()
+                        .gather(Gatherers.windowFixed(3))
+                        .map(NetworkDirectory.GatewayGroup::new)
+                        .toList(),
+                List.of());
+    }
+
     void serve(Endpoint endpoint, Environment environment) {
-        environment
-                .getNetwork()
-                .register(
-                        GatewayMethods.SUBMIT_PAYMENTS,
-                        (_, requests, responder) ->
-                                handlePayments(endpoint, environment, requests, responder::respond));
+        environment.getNetwork().register(GatewayMethods.SUBMIT_PAYMENTS, (_, requests, responder) -> {
+            if (requests.isEmpty() && coldGateways.contains(endpoint)) {
+                responder.fail(ErrorCode.OVERLOADED, "the scripted gateway is warming up");
+            } else {
+                handlePayments(endpoint, environment, requests, responder::respond);
+            }
+        });
         environment
                 .getNetwork()
                 .register(
@@ -65,7 +94,12 @@ final class ScriptedGateways {
                 return;
             }
             requests.forEach(reversal -> reversals.add(reversal.request()));
-            responder.respond(Collections.nCopies(requests.size(), reversalOutcome));
+            responder.respond(requests.stream()
+                    .map(reversal ->
+                            revokedCredentials.contains(reversal.request().credential())
+                                    ? SettlementOutcome.ofRefusal(RefusalCode.UNAUTHENTICATED)
+                                    : reversalOutcome)
+                    .toList());
         });
     }
 
@@ -85,7 +119,8 @@ final class ScriptedGateways {
         submitCallCount++;
         requests.forEach(request ->
                 submissions.add(new Submission(endpoint, request.payment().id())));
-        List<PaymentOutcome> outcomes = Collections.nCopies(requests.size(), paymentOutcome);
+        List<PaymentOutcome> outcomes =
+                Collections.nCopies(requests.size(), outcomeByGateway.getOrDefault(endpoint, paymentOutcome));
         environment.schedule(delayByGateway.getOrDefault(endpoint, Duration.ZERO), () -> onReply.accept(outcomes));
     }
 }

@@ -40,14 +40,7 @@ class TerminalHostTest {
     private final ProvenLock lock = network.createLock(owner, 1_000_000_000);
     private final GatewayCredential credential =
             new GatewayCredential(network.createKey().getPublicKey(), 7, Hash.ZERO);
-    private NetworkDirectory directory = new NetworkDirectory(
-            network.parameters,
-            List.of(),
-            List.of(),
-            List.of(network.committee),
-            List.of(new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:1"), null)),
-            List.of(new NetworkDirectory.GatewayGroup(ScriptedGateways.ENDPOINTS)),
-            List.of());
+    private NetworkDirectory directory = ScriptedGateways.createDirectory(network, ScriptedGateways.ENDPOINTS);
     private TerminalConfig config = TerminalConfig.DEFAULT;
     private Simulation simulation;
     private ScriptedGateways gateways;
@@ -403,7 +396,7 @@ class TerminalHostTest {
 
     private void startSimulation(long seed) {
         simulation = new Simulation(seed, network.networkId);
-        gateways = new ScriptedGateways(simulation);
+        gateways = new ScriptedGateways(simulation, ScriptedGateways.ENDPOINTS);
         machine = simulation.addClientMachine("terminal");
         restartAfterPowerLoss();
     }

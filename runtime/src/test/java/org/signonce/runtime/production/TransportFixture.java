@@ -36,10 +36,16 @@ final class TransportFixture implements AutoCloseable {
     final AtomicInteger handledCount = new AtomicInteger();
     final List<Responder<byte[]>> heldResponders = new ArrayList<>();
     private final List<ProductionEnvironment> environments = new ArrayList<>();
+    private final int ioThreadCount;
     ProductionEnvironment server;
     Endpoint endpoint;
 
     TransportFixture() {
+        this(0);
+    }
+
+    TransportFixture(int ioThreadCount) {
+        this.ioThreadCount = ioThreadCount;
         startServer(ALPHA.issue("server"), 0);
     }
 
@@ -65,6 +71,7 @@ final class TransportFixture implements AutoCloseable {
     /** Creates an environment that trusts both organizations; a null identity makes it anonymous. */
     ProductionEnvironment createEnvironment(TlsIdentity identity) {
         EnvironmentBuilder builder = ProductionEnvironment.builder("test", NETWORK_ID)
+                .setIoThreadCount(ioThreadCount)
                 .trustOrganization("alpha", ALPHA.getCertificatePem())
                 .trustOrganization("beta", BETA.getCertificatePem());
         environments.add((identity == null ? builder : builder.setIdentity(identity)).build());

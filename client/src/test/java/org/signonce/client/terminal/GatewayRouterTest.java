@@ -1,0 +1,99 @@
+package org.signonce.client.terminal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.signonce.runtime.rpc.Endpoint;
+
+/** Gateway i is in site i mod 3, and the client is in site 1. */
+class GatewayRouterTest {
+    @Test
+    void equallyNearGatewaysDivideTheKeySpace() {
+        var fixture = new DispatchFixture(1, 1);
+
+        assertThat(fixture.simulation.<Integer>await(fixture.router::probeAll)).isEqualTo(3);
+
+        assertThat(listSelectedGateways(fixture, 0)).isEqualTo(fixture.endpoints);
+    }
+
+    @Test
+    void everyWalletUsesTheGatewayInTheClientsSite() {
+        DispatchFixture fixture = connectToThreeSites(1, 1);
+
+        assertThat(listSelectedGateways(fixture, 0)).containsExactly(fixture.endpoints.get(1));
+    }
+
+    @Test
+    void eachClientKeepsThreeOfManyNearGatewaysAndTogetherTheyUseAll() {
+        Set<Integer> usedIndexes = new HashSet<>();
+        for (int seed = 0; seed < 30; seed++) {
+            DispatchFixture fixture = connectToThreeSites(seed, 8);
+            List<Endpoint> kept = listSelectedGateways(fixture, 0);
+
+            assertThat(kept).hasSize(3);
+            assertThat(listSelectedGateways(fixture, 1)).hasSameElementsAs(kept);
+            assertThat(listSelectedGateways(fixture, 2)).hasSameElementsAs(kept);
+            kept.forEach(gateway -> usedIndexes.add(fixture.endpoints.indexOf(gateway)));
+        }
+
+        assertThat(usedIndexes).hasSize(8).allMatch(index -> index % 3 == 1);
+    }
+
+    @Test
+    void usesAnotherSiteUntilTheNearGatewayIsBackAndWarm() {
+        DispatchFixture fixture = connectToThreeSites(1, 1);
+        Endpoint near = fixture.selectGateway();
+
+        fixture.getMachine(near).kill();
+        assertThat(fixture.simulation.<Integer>await(fixture.router::probeAll)).isEqualTo(2);
+        assertThat(fixture.selectGateway()).isNotEqualTo(near);
+
+        fixture.gateways.coldGateways.add(near);
+        fixture.gateways.serve(near, fixture.getMachine(near).boot());
+        fixture.runMillis(10_000);
+        assertThat(fixture.selectGateway()).isNotEqualTo(near);
+
+        fixture.gateways.coldGateways.clear();
+        fixture.runMillis(5_000);
+        assertThat(fixture.selectGateway()).isEqualTo(near);
+    }
+
+    @Test
+    void idleClientStopsProbingAndTriesAgainAtItsNextTap() {
+        var fixture = new DispatchFixture(1, 1);
+        fixture.endpoints.forEach(gateway -> fixture.getMachine(gateway).kill());
+        fixture.simulation.<Integer>await(fixture.router::probeAll);
+        assertThat(fixture.router.hasUsableGateway()).isFalse();
+
+        fixture.runMillis(90_000);
+        long eventCount = fixture.simulation.getEventCount();
+        fixture.runMillis(90_000);
+
+        assertThat(fixture.simulation.getEventCount()).isEqualTo(eventCount);
+        assertThat(fixture.router.hasUsableGateway()).isTrue();
+    }
+
+    private static DispatchFixture connectToThreeSites(long seed, int groupCount) {
+        var fixture = new DispatchFixture(seed, groupCount);
+        fixture.simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.isRequest() && fixture.endpoints.indexOf(message.destination()) % 3 != 1,
+                        Duration.ofMillis(20));
+        fixture.simulation.<Integer>await(fixture.router::probeAll);
+        return fixture;
+    }
+
+    /** Samples the key space of committee 0. */
+    private static List<Endpoint> listSelectedGateways(DispatchFixture fixture, int attemptIndex) {
+        return LongStream.range(0, 16)
+                .mapToObj(index -> fixture.router.selectGateway(index << 28, attemptIndex))
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,118 @@
+package org.signonce.client.terminal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.dispatch.PaymentDispatcher;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+
+class PaymentDispatcherTest {
+    private static final int TIMEOUT_MILLIS = 300;
+    private static final PaymentOutcome OVERLOADED = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
+
+    private final DispatchFixture fixture = new DispatchFixture(1, 1);
+    private final ScriptedGateways gateways = fixture.gateways;
+    private final PaymentDispatcher dispatcher = new PaymentDispatcher(fixture.environment, fixture.router, 100);
+
+    @Test
+    void doesNotRepeatARefusalForOverload() {
+        gateways.paymentOutcome = OVERLOADED;
+
+        assertThat(dispatchPayment()).isEqualTo(OVERLOADED);
+        assertThat(gateways.submissions).hasSize(1);
+    }
+
+    @Test
+    void repeatsElsewhereWhatAGatewayRefusesAsUnavailable() {
+        gateways.outcomeByGateway.put(fixture.selectGateway(), PaymentOutcome.ofRefusal(RefusalCode.UNAVAILABLE));
+
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(gateways.submissions).hasSize(2);
+    }
+
+    @Test
+    void hedgesOnceHoweverLongTheGatewaysAreSilent() {
+        delayAllGateways(5_000);
+
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.TIMED_OUT);
+        assertThat(gateways.submissions).hasSize(2);
+    }
+
+    @Test
+    void stopsHedgingWhenEveryGatewayIsSlow() {
+        delayAllGateways(180);
+        dispatchPayment();
+        gateways.submissions.clear();
+
+        assertThat(Stream.generate(this::dispatchPayment).limit(5)).containsOnly(PaymentOutcome.ACCEPTED);
+        assertThat(gateways.submissions).hasSize(5);
+    }
+
+    /** A gateway with a slow disk, or without a path to the guarantors, answers probes at once and payments at their timeout. */
+    @Test
+    void keepsHedgingPastAGatewayAtWhichEveryPaymentTimesOut() {
+        gateways.admitPercent = 5;
+        gateways.outcomeByGateway.put(fixture.selectGateway(), OVERLOADED);
+        dispatchPayment();
+        gateways.outcomeByGateway.put(fixture.selectGateway(), PaymentOutcome.TIMED_OUT);
+        gateways.delayByGateway.put(fixture.selectGateway(), Duration.ofMillis(TIMEOUT_MILLIS - 10));
+
+        assertThat(Stream.generate(this::dispatchPayment).limit(5)).containsOnly(PaymentOutcome.ACCEPTED);
+        assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
+    }
+
+    @Test
+    void admitsNoTapWhileAllGatewaysArePausedAndResumesWithThem() {
+        fixture.endpoints.forEach(gateway -> fixture.getMachine(gateway).pause());
+        dispatchPayment();
+        dispatchPayment();
+        assertThat(dispatcher.tryAdmitTap()).isFalse();
+
+        fixture.endpoints.forEach(gateway -> fixture.getMachine(gateway).resume());
+        fixture.runMillis(10);
+
+        assertThat(dispatcher.tryAdmitTap()).isTrue();
+    }
+
+    @Test
+    void followsAdviceOnlyAfterItsOwnFailureAndRenewsItWithoutAPayment() {
+        gateways.admitPercent = 20;
+        dispatchPayment();
+        assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
+
+        gateways.paymentOutcome = OVERLOADED;
+        dispatchPayment();
+        dispatchPayment();
+        for (int index = 0; index < 10; index++) {
+            assertThat(countAdmittedOfThousand()).isBetween(150L, 250L);
+            fixture.runMillis(600);
+        }
+
+        fixture.runMillis(AdvisedOutcomes.VALIDITY_MILLIS);
+        assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
+    }
+
+    private long countAdmittedOfThousand() {
+        return IntStream.range(0, 1_000).filter(_ -> dispatcher.tryAdmitTap()).count();
+    }
+
+    private void delayAllGateways(long delayMillis) {
+        fixture.endpoints.forEach(gateway -> gateways.delayByGateway.put(gateway, Duration.ofMillis(delayMillis)));
+    }
+
+    /** Also waits for late answers. */
+    private PaymentOutcome dispatchPayment() {
+        var request = PaymentRequest.ofTerminal(
+                fixture.credential, fixture.payment, fixture.payment.spend().amount(), TIMEOUT_MILLIS);
+        PaymentOutcome outcome = fixture.simulation.await(callback ->
+                dispatcher.dispatch(request, fixture.environment.getMonotonicMillis() + TIMEOUT_MILLIS, callback));
+        fixture.runMillis(2 * TIMEOUT_MILLIS);
+        return outcome;
+    }
+}

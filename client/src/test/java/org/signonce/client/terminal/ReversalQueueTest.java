@@ -1,0 +1,71 @@
+package org.signonce.client.terminal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.crypto.Hash;
+
+class ReversalQueueTest {
+    private static final SettlementOutcome VOIDED = SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
+
+    private final DispatchFixture fixture = new DispatchFixture(1, 1);
+    private final List<Long> finishedIds = new ArrayList<>();
+    private final ReversalQueue queue = new ReversalQueue(
+            fixture.environment,
+            fixture.simulation.getNetworkId(),
+            fixture.router,
+            (reversal, _) -> finishedIds.add(reversal.intentId()));
+    private int requestCount;
+    private long nextIntentId;
+
+    ReversalQueueTest() {
+        fixture.simulation.getNetwork().addObserver(message -> requestCount += message.isRequest() ? 1 : 0);
+    }
+
+    @Test
+    void keepsOneRequestInFlight() {
+        fixture.endpoints.forEach(gateway -> fixture.getMachine(gateway).pause());
+
+        addReversals(fixture.credential, 25);
+
+        assertThat(requestCount).isEqualTo(1);
+    }
+
+    @Test
+    void newReversalsDoNotResetTheBackoffAndAllFinishAfterTheOverload() {
+        fixture.gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED);
+        addReversals(fixture.credential, 200);
+        assertThat(requestCount).isBetween(10, 23);
+        assertThat(fixture.gateways.reversals).hasSizeLessThan(30);
+
+        fixture.gateways.reversalOutcome = VOIDED;
+        fixture.runMillis(3_000);
+        assertThat(finishedIds).hasSize(200).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void reversalsThatKeepFailingDoNotDelayANewOne() {
+        var revoked = new GatewayCredential(fixture.credential.merchant(), 8, Hash.ZERO);
+        fixture.gateways.revokedCredentials.add(revoked);
+        addReversals(revoked, 100);
+
+        addReversals(fixture.credential, 1);
+        fixture.runMillis(3_000);
+
+        assertThat(finishedIds).containsExactly(100L);
+    }
+
+    /** Adds ten per second. */
+    private void addReversals(GatewayCredential credential, int count) {
+        for (int index = 0; index < count; index++) {
+            queue.add(nextIntentId++, new ReversalRequest(credential, fixture.payment));
+            fixture.runMillis(100);
+        }
+    }
+}

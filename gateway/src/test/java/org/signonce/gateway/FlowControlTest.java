@@ -1,0 +1,97 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.gateway.TerminalFleet.Bottleneck;
+import org.signonce.gateway.TerminalFleet.Interval;
+import org.signonce.runtime.simulated.SimulatedMachine;
+
+/** Gateways and separate terminals together, after events that make the shoppers' retries exceed the capacity. */
+class FlowControlTest {
+    private static final double IGNORE_ADVICE_SHARE = 0.02;
+    private static final double NORMAL_LOAD = 0.7;
+
+    /** The other tests state their load relative to this capacity. */
+    @ParameterizedTest
+    @EnumSource
+    void capacityIsNearItsStatedValue(Bottleneck bottleneck) {
+        var fleet = new TerminalFleet(bottleneck, IGNORE_ADVICE_SHARE);
+
+        fleet.runLoad(NORMAL_LOAD, 1);
+        Interval below = fleet.runLoad(0.9, 2);
+        fleet.runLoad(1.5, 1);
+        Interval above = fleet.runLoad(1.5, 1);
+        fleet.runLoad(0, 1);
+
+        assertThat(below.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
+        assertThat(above.getSuccessRatio()).isLessThan(0.9);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GUARANTORS, 8", "GATEWAYS, 14"})
+    void recoversAfterAllGatewaysPause(Bottleneck bottleneck, int recoverySeconds) {
+        var fleet = new TerminalFleet(bottleneck, IGNORE_ADVICE_SHARE);
+
+        pauseGateways(fleet);
+
+        assertRecovery(fleet, NORMAL_LOAD, recoverySeconds);
+    }
+
+    /** The control, which shows that the simulation can find a collapse. */
+    @Test
+    void collapsesAfterThePauseIfNoTerminalFollowsAdvice() {
+        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, /* ignoreAdviceShare= */ 1);
+
+        pauseGateways(fleet);
+        fleet.runLoad(NORMAL_LOAD, 14);
+
+        assertThat(fleet.runLoad(NORMAL_LOAD, 2).getSuccessRatio()).isLessThan(0.1);
+    }
+
+    @Test
+    void keepsMostGoodputAtThreeTimesCapacityAndRecovers() {
+        var fleet = new TerminalFleet(Bottleneck.GUARANTORS, IGNORE_ADVICE_SHARE);
+        fleet.runLoad(NORMAL_LOAD, 1);
+
+        Interval overload = fleet.runLoad(3, 10);
+
+        assertRecovery(fleet, NORMAL_LOAD, 8);
+        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.75 * Bottleneck.GUARANTORS.capacityPerSecond);
+    }
+
+    /** A latency that no queue causes must not keep the terminals throttled. */
+    @Test
+    void recoversFromALostQuorumOverSlowLinks() {
+        var fleet = new TerminalFleet(Bottleneck.GUARANTORS, IGNORE_ADVICE_SHARE);
+        fleet.fixture.simulation.getNetwork().delayMessages(_ -> true, Duration.ofMillis(18));
+        fleet.runLoad(0.1, 3);
+
+        fleet.fixture.setBehavior(Behavior.SILENT, 0, 1, 2);
+        assertThat(fleet.runLoad(0.1, 5).getSuccessRatio()).isZero();
+        fleet.fixture.setBehavior(Behavior.HONEST, 0, 1, 2);
+
+        assertRecovery(fleet, 0.1, 3);
+    }
+
+    private static void pauseGateways(TerminalFleet fleet) {
+        fleet.runLoad(NORMAL_LOAD, 2);
+        fleet.fixture.gatewayMachines.forEach(SimulatedMachine::pause);
+        fleet.runLoad(NORMAL_LOAD, 3);
+        fleet.fixture.gatewayMachines.forEach(SimulatedMachine::resume);
+    }
+
+    private static void assertRecovery(TerminalFleet fleet, double load, int recoverySeconds) {
+        fleet.runLoad(load, recoverySeconds);
+        Interval recovered = fleet.runLoad(load, 2);
+        fleet.runLoad(0, 5);
+
+        assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
+        assertThat(fleet.countPendingReversals()).isZero();
+    }
+}

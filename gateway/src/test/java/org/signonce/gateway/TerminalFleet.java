@@ -1,0 +1,148 @@
+package org.signonce.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.terminal.TerminalConfig;
+import org.signonce.client.terminal.TerminalHost;
+import org.signonce.client.terminal.TerminalObserver;
+import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.runtime.simulated.CpuCosts;
+
+/** Open-loop shoppers at separate production terminals, against three gateways and scripted guarantors. */
+final class TerminalFleet {
+    private static final int TERMINAL_COUNT = 300;
+    private static final int PAYER_COUNT = 150;
+
+    /** The default is about 50 ms of a real gateway's throughput, and so is this of a simulated one's. */
+    private static final int MIN_PAYMENTS_IN_FLIGHT = 27;
+
+    private static final Duration TAP_TIMEOUT = Duration.ofMillis(GatewayFixture.TIMEOUT_MILLIS);
+    private static final double RETRY_RATIO = 0.8;
+    private static final int MAX_RETRIES = 2;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    final GatewayFixture fixture;
+
+    private final Bottleneck bottleneck;
+    private final RandomGenerator random;
+    private final List<Payer> payers = new ArrayList<>();
+    private final List<Gate> gates = new ArrayList<>();
+    private Interval interval = new Interval(1);
+
+    /** The tier whose CPU limits the throughput. */
+    @SuppressWarnings("ImmutableEnumChecker")
+    enum Bottleneck {
+        GATEWAYS(1_600, new CpuCosts(100_000, 400, 20_000), CpuCosts.NONE),
+        GUARANTORS(1_000, new CpuCosts(25_000, 100, 5_000), new CpuCosts(100_000, 3_000, 0));
+
+        final int capacityPerSecond;
+        private final CpuCosts gatewayCosts;
+        private final CpuCosts guarantorCosts;
+
+        Bottleneck(int capacityPerSecond, CpuCosts gatewayCosts, CpuCosts guarantorCosts) {
+            this.capacityPerSecond = capacityPerSecond;
+            this.gatewayCosts = gatewayCosts;
+            this.guarantorCosts = guarantorCosts;
+        }
+    }
+
+    private record Gate(TerminalHost host, GatewayCredential credential) {}
+
+    /** The attempts that started in one interval, including retries. They are decided one tap timeout after its end. */
+    static final class Interval {
+        private final int durationSeconds;
+        private int attemptedCount;
+        private int acceptedCount;
+
+        private Interval(int durationSeconds) {
+            this.durationSeconds = durationSeconds;
+        }
+
+        double getSuccessRatio() {
+            return (double) acceptedCount / attemptedCount;
+        }
+
+        double getGoodputPerSecond() {
+            return (double) acceptedCount / durationSeconds;
+        }
+    }
+
+    TerminalFleet(Bottleneck bottleneck, double ignoreAdviceShare) {
+        this.bottleneck = bottleneck;
+        fixture = new GatewayFixture(1, Map.of("min_payments_in_flight", MIN_PAYMENTS_IN_FLIGHT));
+        random = fixture.simulation.getRandom();
+        // Equally many payers prefer each gateway, so that the capacity does not depend on the seed.
+        while (payers.size() < PAYER_COUNT) {
+            Payer payer = fixture.createPayer();
+            if (fixture.directory.getRangeIndex(payer.signPayment().spend().partitionKey(), 3) == payers.size() % 3) {
+                payers.add(payer);
+            }
+        }
+        for (int index = 0; index < TERMINAL_COUNT; index++) {
+            GatewayCredential credential =
+                    fixture.tokens.issueTerminalCredential(fixture.merchant.getPublicKey(), index);
+            TerminalHost host = TerminalHost.open(
+                    fixture.simulation.addClientMachine("terminal-" + index).boot(),
+                    fixture.directory,
+                    TerminalConfig.DEFAULT.withThrottle(index >= ignoreAdviceShare * TERMINAL_COUNT),
+                    (_, _) -> credential,
+                    TerminalObserver.NONE);
+            fixture.simulation.<Integer>await(host::connect);
+            gates.add(new Gate(host, credential));
+        }
+        fixture.gatewayMachines.forEach(machine -> machine.setCpuCosts(bottleneck.gatewayCosts));
+        fixture.guarantors.forEach(guarantor ->
+                fixture.simulation.getMachines().get(guarantor.endpoint).setCpuCosts(bottleneck.guarantorCosts));
+    }
+
+    /** Lets new shoppers arrive at {@code load} times the capacity. Their retries add to that rate. */
+    Interval runLoad(double load, int durationSeconds) {
+        interval = new Interval(durationSeconds);
+        Duration duration = Duration.ofSeconds(durationSeconds);
+        for (int index = 0; index < load * bottleneck.capacityPerSecond * durationSeconds; index++) {
+            fixture.simulation.schedule(
+                    Duration.ofNanos(random.nextLong(duration.toNanos())),
+                    () -> startTap(random.nextInt(TERMINAL_COUNT), 0));
+        }
+        fixture.simulation.runFor(duration);
+        return interval;
+    }
+
+    int countPendingReversals() {
+        return gates.stream()
+                .mapToInt(gate -> gate.host.getPendingReversalCount())
+                .sum();
+    }
+
+    private void startTap(int gateIndex, int retryCount) {
+        Interval startInterval = interval;
+        startInterval.attemptedCount++;
+        Gate gate = gates.get(gateIndex);
+        if (!gate.host.hasCapacity()) {
+            scheduleRetry(gateIndex, retryCount);
+            return;
+        }
+        Tap tap = gate.host.beginTap(gate.credential, GatewayFixture.PRICE);
+        Payment payment = payers.get(random.nextInt(PAYER_COUNT)).signInvoice(tap.getInvoice());
+        gate.host.submit(tap, payment, TAP_TIMEOUT, result -> {
+            if (result.isAccepted()) {
+                startInterval.acceptedCount++;
+            } else {
+                scheduleRetry(gateIndex, retryCount);
+            }
+        });
+    }
+
+    /** Half of the retries are at the adjacent gate. */
+    private void scheduleRetry(int gateIndex, int retryCount) {
+        if (retryCount < MAX_RETRIES && random.nextDouble() < RETRY_RATIO) {
+            fixture.simulation.schedule(RETRY_DELAY, () -> startTap(gateIndex ^ random.nextInt(2), retryCount + 1));
+        }
+    }
+}

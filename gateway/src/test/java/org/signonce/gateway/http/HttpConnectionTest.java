@@ -1,0 +1,142 @@
+package org.signonce.gateway.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.production.ProductionEnvironment;
+
+/** One connection on a real socket without TLS, whose monotonic clock the test can advance. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpConnectionTest {
+    private final TestNetwork keys = new TestNetwork(1);
+    private final TokenAuthority tokens = new TokenAuthority(TokenAuthority.generateSecret(keys.random));
+    private final String apiKey =
+            tokens.issueTerminalCredential(keys.createKey().getPublicKey(), 1).toApiKey();
+    private final ProductionEnvironment environment = ProductionEnvironment.builder("test", keys.networkId)
+            .setIoThreadCount(1)
+            .build();
+    private final CompletableFuture<HttpConnection> connection = new CompletableFuture<>();
+    private final AtomicLong clockOffsetMillis = new AtomicLong();
+    private EventLoop ioThread;
+    private Socket socket;
+    private BufferedReader reader;
+
+    @BeforeEach
+    void openConnection() throws IOException {
+        Router router = new Router().addRoute(HttpMethod.GET, "/{id}", request -> exchange -> {
+            exchange.setAdmitPercent(request.head().headers().getInt("Test-Percent"));
+            exchange.sendBytes(Integer.parseInt(request.pathId()), "text/plain", new byte[0]);
+        });
+        var server = new HttpServer(environment, tokens, router);
+        var shiftedEnvironment = (Environment) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) -> method.getName().equals("getMonotonicMillis")
+                        ? environment.getMonotonicMillis() + clockOffsetMillis.get()
+                        : method.invoke(environment, arguments));
+        Channel listener = environment
+                .getInboundConnections()
+                .bindServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
+                    connection.complete(new HttpConnection(shiftedEnvironment, server, channel, -1));
+                    channel.pipeline().addLast(new HttpServerCodec(), connection.join());
+                })
+                .syncUninterruptibly()
+                .channel();
+        ioThread = listener.eventLoop();
+        socket = new Socket();
+        socket.connect(listener.localAddress());
+        reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+    }
+
+    @AfterEach
+    void closeConnection() throws IOException {
+        socket.close();
+        environment.close();
+    }
+
+    @Test
+    void connectionWithoutARequestExpires() {
+        connection.join();
+        clockOffsetMillis.set(Duration.ofMinutes(1).toMillis());
+
+        assertThat(isExpired()).isTrue();
+    }
+
+    @Test
+    void idleConnectionOfATerminalDoesNotExpire() throws Exception {
+        sendRequest(200, 100);
+        readHead();
+        // The exchange ends in tasks that follow the write, first on the I/O thread and then on the event loop.
+        ioThread.submit(() -> {}).sync();
+        environment.runOnLoop(() -> clockOffsetMillis.set(Duration.ofDays(30).toMillis()));
+
+        assertThat(isExpired()).isFalse();
+        sendRequest(200, 100);
+        assertThat(readHead()).contains("200 ok");
+    }
+
+    @Test
+    void sendsAdviceOnlyInAnOverloadAndRetryAfterOnlyWithAnError() throws IOException {
+        sendRequest(200, 100);
+        sendRequest(200, 40);
+        sendRequest(503, 40);
+
+        assertThat(readHead()).doesNotContain("signonce-admit-percent", "retry-after");
+        assertThat(readHead()).contains("signonce-admit-percent: 40").doesNotContain("retry-after");
+        assertThat(readHead()).contains("signonce-admit-percent: 40", "retry-after: 1");
+    }
+
+    @Test
+    void delaysTheRequestAfterEachRefusalAndLosesNoPipelinedRequest() throws IOException {
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < 50; index++) {
+            sendRequest(index < 10 ? 503 : 200, 100);
+        }
+
+        for (int index = 0; index < 50; index++) {
+            assertThat(readHead()).startsWith(index < 10 ? "http/1.1 503" : "http/1.1 200");
+        }
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    private boolean isExpired() {
+        return environment.callOnLoop(connection.join()::isExpired);
+    }
+
+    private void sendRequest(int status, int admitPercent) throws IOException {
+        socket.getOutputStream()
+                .write("GET /%d HTTP/1.1\r\nAuthorization: Bearer %s\r\nTest-Percent: %d\r\n\r\n"
+                        .formatted(status, apiKey, admitPercent)
+                        .getBytes(US_ASCII));
+    }
+
+    private String readHead() {
+        return reader.lines()
+                .takeWhile(line -> !line.isEmpty())
+                .collect(Collectors.joining("\n"))
+                .toLowerCase(Locale.ROOT);
+    }
+}

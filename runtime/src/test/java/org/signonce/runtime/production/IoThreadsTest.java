@@ -1,0 +1,86 @@
+package org.signonce.runtime.production;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.signonce.runtime.production.TransportFixture.ECHO;
+import static org.signonce.runtime.production.TransportFixture.HOLD;
+import static org.signonce.runtime.production.TransportFixture.TIMEOUT;
+
+import io.netty.channel.epoll.Epoll;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.rpc.CallResult;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class IoThreadsTest {
+    @Test
+    void shouldAnswerConcurrentClientsAndRunEveryHandlerOnTheEventLoop() {
+        try (var fixture = new TransportFixture(/* ioThreadCount= */ 3)) {
+            var method = new Method<>(9, "record_thread", Access.PUBLIC, ECHO.requestCodec(), ECHO.responseCodec());
+            Set<Thread> handlerThreads = ConcurrentHashMap.newKeySet();
+            fixture.server.runOnLoop(() -> fixture.server.getNetwork().register(method, (_, request, responder) -> {
+                handlerThreads.add(Thread.currentThread());
+                responder.respond(request);
+            }));
+            List<ProductionEnvironment> clients = Stream.generate(() -> fixture.createEnvironment(null))
+                    .limit(6)
+                    .toList();
+            Random random = new Random(1);
+            List<CompletableFuture<Boolean>> matches = new ArrayList<>();
+
+            for (int index = 0; index < 1_200; index++) {
+                byte[] request = new byte[random.nextInt(1 << (index % 17))];
+                random.nextBytes(request);
+                ProductionEnvironment client = clients.get(index % clients.size());
+                matches.add(client.<CallResult<byte[]>>submit(callback ->
+                                client.getNetwork().call(fixture.endpoint, method, request, TIMEOUT, callback))
+                        .thenApply(result -> Arrays.equals(result.getOrThrow(), request)));
+            }
+
+            assertThat(matches).allMatch(CompletableFuture::join);
+            assertThat(handlerThreads).containsExactly(fixture.server.<Thread>callOnLoop(Thread::currentThread));
+        }
+    }
+
+    /** Without I/O threads the request waits in the kernel, and with them in the event loop's task queue. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void shouldCountTheTimeThatARequestWaitsForABlockedEventLoop(int ioThreadCount) throws InterruptedException {
+        assumeTrue(Epoll.isAvailable());
+        try (var fixture = new TransportFixture(ioThreadCount)) {
+            ProductionEnvironment client = fixture.createEnvironment(null);
+            fixture.call(client, ECHO, new byte[1]).getOrThrow();
+            var unblocked = new CompletableFuture<Long>();
+            fixture.server.<Boolean>await(onBlocked -> {
+                onBlocked.accept(true);
+                unblocked.join();
+            });
+            Thread.sleep(300);
+
+            long sentNanos = System.nanoTime();
+            client.runOnLoop(() -> client.getNetwork().call(fixture.endpoint, HOLD, new byte[1], TIMEOUT, _ -> {}));
+            Thread.sleep(2_000);
+            unblocked.complete(System.nanoTime());
+            while (fixture.server.callOnLoop(fixture.heldResponders::isEmpty)) {
+                Thread.sleep(10);
+            }
+
+            long toleranceNanos = Duration.ofMillis(100).toNanos();
+            assertThat(fixture.heldResponders.getFirst().getArrivalNanos())
+                    .isBetween(sentNanos - toleranceNanos, unblocked.join() - toleranceNanos);
+        }
+    }
+}
