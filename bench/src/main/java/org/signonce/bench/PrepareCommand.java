@@ -10,6 +10,7 @@ import org.signonce.cli.common.Output;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.HostList;
 import org.signonce.cluster.NodeLayout;
+import org.signonce.cluster.SiteTolerance;
 import org.signonce.testkit.bench.MultiHostDeployment;
 import org.signonce.testkit.workload.Workload;
 import org.signonce.testkit.workload.WorkloadFile;
@@ -26,7 +27,7 @@ final class PrepareCommand implements Callable<Integer> {
     @Option(names = "--workload", required = true, paramLabel = "FILE", description = "The workload file.")
     private Path workloadFile;
 
-    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "One host on each line.")
+    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "HOST or HOST SITE on each line.")
     private Path hostsFile;
 
     @Option(names = "--worker-count", paramLabel = "N", description = "The last N hosts generate load. Default: 1.")
@@ -51,6 +52,7 @@ final class PrepareCommand implements Callable<Integer> {
                         "nodes",
                         deployment.nodes().size()),
                 "Generated %d nodes in %s".formatted(deployment.nodes().size(), deployment.directory()));
+        SiteTolerance.describeLosses(deployment).forEach(output::printProgress);
         return ExitCode.OK;
     }
 }

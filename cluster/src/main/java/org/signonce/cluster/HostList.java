@@ -2,11 +2,15 @@ package org.signonce.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.config.AtomicFiles;
 
-/** A text file with one host name or IPv4 address on each line. Blank lines and {@code #} comments are ignored. */
+/** A text file with one host name or IPv4 address on each line, and optionally its site. Blank lines and {@code #} comments are ignored. */
 public final class HostList {
     private static final String OCTET = "(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])";
     private static final String LABEL = "[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?";
@@ -15,25 +19,46 @@ public final class HostList {
     /** The last label is not a number, which tells a name from a mistyped address. */
     private static final Pattern HOST_NAME = Pattern.compile("(" + LABEL + "\\.)*(?![0-9]+\\.?$)" + LABEL + "\\.?");
 
+    private static final Pattern LINE = Pattern.compile("(\\S+)(?:\\s+([A-Za-z][\\w-]*))?");
+
+    /** {@code site} names the zone or data center, or is null if the list declares none. */
+    public record Host(String name, @Nullable String site) {}
+
     private HostList() {}
 
-    public static List<String> read(Path file) throws IOException {
-        List<String> hosts = AtomicFiles.readPublic(file)
+    public static List<Host> read(Path file) throws IOException {
+        List<Host> hosts = AtomicFiles.readPublic(file)
                 .lines()
                 .map(line -> line.replaceFirst("#.*", "").strip())
                 .filter(line -> !line.isEmpty())
+                .map(line -> parseHost(file, line))
                 .toList();
-        for (String host : hosts) {
-            if (!IPV4_ADDRESS.matcher(host).matches()
-                    && !HOST_NAME.matcher(host).matches()) {
+        Map<String, Host> hostsByName = new HashMap<>();
+        for (Host host : hosts) {
+            if ((host.site == null) != (hosts.getFirst().site == null)) {
                 throw new IllegalArgumentException(
-                        "%s: '%s' is not a host name or IPv4 address; write one on each line, without a port"
-                                .formatted(file, host));
+                        "%s: only one of '%s' and '%s' has a site; give one to every host or to none"
+                                .formatted(file, hosts.getFirst().name, host.name));
+            }
+            if (!hostsByName.computeIfAbsent(host.name, _ -> host).equals(host)) {
+                throw new IllegalArgumentException("%s: '%s' is in two sites".formatted(file, host.name));
             }
         }
         if (hosts.isEmpty()) {
             throw new IllegalArgumentException("%s lists no host".formatted(file));
         }
         return hosts;
+    }
+
+    private static Host parseHost(Path file, String line) {
+        Matcher matcher = LINE.matcher(line);
+        if (!matcher.matches()
+                || !(IPV4_ADDRESS.matcher(matcher.group(1)).matches()
+                        || HOST_NAME.matcher(matcher.group(1)).matches())) {
+            throw new IllegalArgumentException(
+                    "%s: '%s' is not a host name or IPv4 address; write HOST or HOST SITE on each line, without a port"
+                            .formatted(file, line));
+        }
+        return new Host(matcher.group(1), matcher.group(2));
     }
 }

@@ -1,9 +1,14 @@
 package org.signonce.cluster;
 
 import java.nio.file.Files;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import org.signonce.cluster.HostList.Host;
 import org.signonce.protocol.Arguments;
 
 /** Names the nodes of a topology and assigns their addresses. */
@@ -24,7 +29,12 @@ public final class NodeLayout {
         for (Role role : Role.values()) {
             for (int group = 0; group < countGroups(topology, role); group++) {
                 for (int index = 0; index < getGroupSize(topology, role); index++) {
-                    nodes.add(createNode(role, group, index, LOOPBACK_HOST, portByNodeIndex.applyAsInt(nodes.size())));
+                    nodes.add(createNode(
+                            role,
+                            group,
+                            index,
+                            new Host(LOOPBACK_HOST, null),
+                            portByNodeIndex.applyAsInt(nodes.size())));
                 }
             }
         }
@@ -33,16 +43,27 @@ public final class NodeLayout {
 
     /**
      * Assigns the nodes to {@code hosts} round robin, in the order guarantors, ledger, gateways, watchtowers. The
-     * members of a group are consecutive, so they get distinct hosts whenever there are enough.
+     * members of a group are consecutive, so they get distinct hosts whenever there are enough. With sites, each node takes the
+     * next host of its site: consecutive operators, and consecutive members of any other group, are in consecutive sites.
      */
-    public static List<NodeSpec> assignHosts(Topology topology, List<String> hosts, int firstPort) {
+    public static List<NodeSpec> assignHosts(Topology topology, List<Host> hosts, int firstPort) {
         if (hosts.isEmpty()) {
             throw new IllegalArgumentException("the host list is empty");
         }
         List<NodeSpec> nodes = new ArrayList<>();
+        List<ArrayDeque<Host>> sites = List.copyOf(hosts.stream()
+                .collect(Collectors.groupingBy(
+                        host -> Optional.ofNullable(host.site()),
+                        LinkedHashMap::new,
+                        Collectors.toCollection(ArrayDeque::new)))
+                .values());
         for (NodeSpec node : assignLoopbackPorts(topology, nodeIndex -> 0)) {
-            String host = hosts.get(nodes.size() % hosts.size());
-            int port = findFreePort(nodes, host, firstPort);
+            // Every vote waits for an operator's replicas, so they share a site.
+            int siteIndex = node.group() + (node.role() == Role.GUARANTOR ? 0 : node.index());
+            ArrayDeque<Host> siteHosts = sites.get(siteIndex % sites.size());
+            Host host = siteHosts.removeFirst();
+            siteHosts.addLast(host);
+            int port = findFreePort(nodes, host.name(), firstPort);
             nodes.add(createNode(node.role(), node.group(), node.index(), host, port));
         }
         return nodes;
@@ -69,7 +90,8 @@ public final class NodeLayout {
     }
 
     private static NodeSpec createGuarantor(String operatorName, int group, int index, String host, int port) {
-        return new NodeSpec(getNodeName(operatorName, index), Role.GUARANTOR, operatorName, group, index, host, port);
+        return new NodeSpec(
+                getNodeName(operatorName, index), Role.GUARANTOR, operatorName, group, index, host, port, null);
     }
 
     private static int findFreePort(List<NodeSpec> nodes, String host, int firstPort) {
@@ -87,14 +109,14 @@ public final class NodeLayout {
         return port;
     }
 
-    private static NodeSpec createNode(Role role, int group, int index, String host, int port) {
+    private static NodeSpec createNode(Role role, int group, int index, Host host, int port) {
         String organization = getOrganization(role, group);
         String name = switch (role) {
             case GUARANTOR -> getNodeName(organization, index);
             case LEDGER, GATEWAY -> role + "-" + group + "-" + index;
             case WATCHTOWER -> organization;
         };
-        return new NodeSpec(name, role, organization, group, index, host, port);
+        return new NodeSpec(name, role, organization, group, index, host.name(), port, host.site());
     }
 
     /** Returns the name of an operator's node; {@code index} of its first nodes follows its seed endpoints. */

@@ -1,6 +1,7 @@
 package org.signonce.cluster;
 
 import java.net.URI;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
@@ -12,8 +13,17 @@ import org.signonce.runtime.rpc.Endpoint;
  * @param group the operator, ledger partition, gateway group or watchtower index
  * @param index the position within the group; ledger index 0 is the primary and 1 the mirror
  * @param port the RPC port and the first of {@link #PORT_COUNT} consecutive ports
+ * @param site null unless the host list declares sites
  */
-public record NodeSpec(String name, Role role, String organization, int group, int index, String host, int port) {
+public record NodeSpec(
+        String name,
+        Role role,
+        String organization,
+        int group,
+        int index,
+        String host,
+        int port,
+        @Nullable String site) {
     public static final int PORT_COUNT = 3;
 
     /** Returns the port of the metrics and health endpoints. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,7 +121,12 @@ class TopologyTest {
 
     @Test
     void hostAssignmentSeparatesTheMembersOfEachGroupAndNeverSharesAPort() {
-        List<NodeSpec> nodes = NodeLayout.assignHosts(Topology.builder().build(), List.of("a", "b", "c", "d"), 7100);
+        List<NodeSpec> nodes = NodeLayout.assignHosts(
+                Topology.builder().build(),
+                Stream.of("a", "b", "c", "d")
+                        .map(name -> new HostList.Host(name, null))
+                        .toList(),
+                7100);
 
         assertThat(nodes).hasSize(37);
         assertThat(nodes)

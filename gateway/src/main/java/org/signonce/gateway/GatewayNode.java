@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
@@ -82,6 +83,12 @@ public final class GatewayNode implements Node {
                 .filter(index -> directory.gatewayGroups().get(index).members().contains(self))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(self + " is in none of the gateway groups"));
+        int memberCount = directory.gatewayGroups().get(groupIndex).members().size();
+        if (!config.memberSites().isEmpty() && config.memberSites().size() != memberCount) {
+            throw new IllegalArgumentException(
+                    "member_sites must have one site for each of the group's %d members, got %s"
+                            .formatted(memberCount, config.memberSites()));
+        }
     }
 
     /** Creates the logs in an empty data directory. A replacement needs no more, because it copies the rest from its peers. */
@@ -111,10 +118,11 @@ public final class GatewayNode implements Node {
         AdmissionControl admission = new AdmissionControl(environment, config);
         RecentSpends recentSpends =
                 new RecentSpends(environment, networkId, membership, secrets.deriveFingerprintSeed(networkId));
+        SequencedMap<Endpoint, Integer> sitesByPeer = membership.numberPeerSites(config.memberSites());
         Outbox certificateOutbox =
-                new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, peers, recentSpends);
+                new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, sitesByPeer, recentSpends);
         Outbox completionOutbox =
-                new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, peers, recentSpends);
+                new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, sitesByPeer, recentSpends);
         CertificateStore certificates =
                 new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound(), recentSpends);
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Payment;
@@ -126,6 +127,40 @@ class OutboxFaultTest {
         }
 
         terminal.assertBalances();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void acceptedCertificateSurvivesTheLossOfASiteWithTwoGateways(int gatewayIndex) {
+        GatewayFixture fixture = new GatewayFixture(5, Map.of("member_sites", List.of("east", "east", "west")));
+        Payment payment = fixture.createPayer().signPayment();
+        fixture.stopLedger();
+        assertThat(fixture.submitPayment(gatewayIndex, fixture.createRequest(payment))
+                        .isAccepted())
+                .isTrue();
+
+        fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::kill);
+        fixture.startLedger();
+        fixture.runBatches(10);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
+    }
+
+    @Test
+    void siteThatReachesNoOtherRefusesBeforeItAsksForVotes() {
+        GatewayFixture fixture = new GatewayFixture(5, Map.of("member_sites", List.of("east", "east", "west")));
+        Payer payer = fixture.createPayer();
+        fixture.gatewayMachines.get(2).kill();
+        assertThat(fixture.submitPayment(payer.signPayment()).isAccepted()).isFalse();
+        fixture.runBatches(3);
+        int voteCount = fixture.countRequestedVotes();
+
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
+        assertThat(fixture.countRequestedVotes()).isEqualTo(voteCount);
+
+        fixture.startGateway(2);
+        fixture.runBatches(3);
+        assertThat(fixture.submitPayment(payer.signPayment()).isAccepted()).isTrue();
     }
 
     @Test

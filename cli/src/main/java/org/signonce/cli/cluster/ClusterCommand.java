@@ -18,6 +18,7 @@ import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.SiteTolerance;
 import org.signonce.cluster.Topology;
 import org.signonce.cluster.deploy.DeploymentGenerator;
 import org.signonce.cluster.local.ConsoleProcess;
@@ -159,7 +160,11 @@ public final class ClusterCommand {
             })
     void generateCluster(
             @Mixin ClusterOption option,
-            @Option(names = "--hosts", paramLabel = "FILE", required = true, description = "One host on each line.")
+            @Option(
+                            names = "--hosts",
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "HOST or HOST SITE on each line.")
                     Path hostsFile,
             @Option(names = "--topology", paramLabel = "FILE", description = TOPOLOGY_HELP) @Nullable Path topologyFile,
             @Mixin HostOptions hostOptions,
@@ -174,6 +179,7 @@ public final class ClusterCommand {
         nodes.forEach(node -> table.addRow(node.name(), node.host(), node.port()));
         output.printResult(Map.of("directory", deployment.directory(), "nodes", nodes), table.toString());
         printCommittees(deployment.readNetworkDirectory(), output);
+        SiteTolerance.describeLosses(deployment).forEach(output::printProgress);
     }
 
     private static void printCommittees(NetworkDirectory network, Output output) {

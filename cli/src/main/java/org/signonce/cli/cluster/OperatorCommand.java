@@ -57,7 +57,8 @@ public final class OperatorCommand {
         if (!name.matches("[a-z][a-z0-9-]{0,47}")) {
             throw new IllegalArgumentException("NAME must match [a-z][a-z0-9-]{0,47}, got '%s'".formatted(name));
         }
-        List<String> hosts = HostList.read(hostsFile);
+        List<String> hosts =
+                HostList.read(hostsFile).stream().map(HostList.Host::name).toList();
         if (hosts.size() < MIN_NODE_COUNT) {
             throw new IllegalArgumentException(
                     "%s must list at least %d hosts, got %d".formatted(hostsFile, MIN_NODE_COUNT, hosts.size()));

@@ -17,6 +17,7 @@ import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.SiteTolerance;
 import org.signonce.cluster.Topology;
 import org.signonce.cluster.node.NodeContext;
 import org.signonce.cluster.node.NodeInitializer;
@@ -115,13 +116,14 @@ public final class DeploymentGenerator {
         Map<String, Object> controller = new LinkedHashMap<>(topology.controller());
         controller.put("replication_factor", topology.replicationFactor());
         var options = new OrganizationDirectory.NodeOptions(
-                exposesMetrics, topology.shardsPerCommittee(), createSettings(node.role()), controller);
+                exposesMetrics, topology.shardsPerCommittee(), createSettings(node), controller);
         deployment
                 .getOrganization(node.organization())
                 .writeNodeDirectory(deployment.getNodeDirectory(node), node, deployment.getNetworkFile(), options);
     }
 
-    private Map<String, Object> createSettings(Role role) {
+    private Map<String, Object> createSettings(NodeSpec node) {
+        Role role = node.role();
         Map<String, Object> settings = new LinkedHashMap<>(topology.settings().getOrDefault(role, Map.of()));
         if (role == Role.LEDGER) {
             OrganizationDirectory acquirer = deployment.getOrganization(Deployment.ACQUIRER_ORGANIZATION);
@@ -131,6 +133,10 @@ public final class DeploymentGenerator {
                     List.of(new Operation.RegisterAcquirer(
                             identityKey.getPublicKey(),
                             acquirer.readSigningKey().getPublicKey())));
+        }
+        List<NodeSpec> group = deployment.listNodes(role, node.group());
+        if (role == Role.GATEWAY && SiteTolerance.listSites(group).size() > 1) {
+            settings.put("member_sites", group.stream().map(NodeSpec::site).toList());
         }
         return settings;
     }

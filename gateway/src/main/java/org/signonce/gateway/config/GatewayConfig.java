@@ -1,5 +1,6 @@
 package org.signonce.gateway.config;
 
+import java.util.List;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Committee;
@@ -23,6 +24,7 @@ import org.signonce.protocol.Committee;
  * @param takeoverDelayMillis how long a peer must be silent before this gateway settles the peer's outbox
  * @param maxOutboxBytes the outbox size at which payments are refused, if the disk is not full before
  * @param minQuorumOverlap the acquirer's floor on a committee's 2k - n
+ * @param memberSites the site of each member of the group, in the order of the network directory; empty if none is declared
  */
 public record GatewayConfig(
         int maxBatchSize,
@@ -38,9 +40,10 @@ public record GatewayConfig(
         int extraVotes,
         int takeoverDelayMillis,
         long maxOutboxBytes,
-        int minQuorumOverlap) {
-    public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(1_024, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 1L << 50, 1);
+        int minQuorumOverlap,
+        List<String> memberSites) {
+    public static final GatewayConfig DEFAULTS = new GatewayConfig(
+            1_024, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 1L << 50, 1, List.of());
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);
@@ -56,5 +59,10 @@ public record GatewayConfig(
         Arguments.requireInRange("takeover_delay_millis", takeoverDelayMillis, 500, 3_600_000);
         Arguments.requirePositive("max_outbox_bytes", maxOutboxBytes);
         Arguments.requireInRange("min_quorum_overlap", minQuorumOverlap, 1, Committee.MAX_SIZE);
+        memberSites = List.copyOf(memberSites);
+        if (memberSites.stream().distinct().count() == 1) {
+            throw new IllegalArgumentException(
+                    "member_sites must be empty or name at least two sites, got " + memberSites);
+        }
     }
 }

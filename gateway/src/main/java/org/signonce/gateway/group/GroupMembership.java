@@ -1,6 +1,9 @@
 package org.signonce.gateway.group;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.signonce.runtime.rpc.Endpoint;
 
@@ -15,5 +18,22 @@ public record GroupMembership(List<Endpoint> members, int ownIndex) {
         return IntStream.range(1, members.size())
                 .mapToObj(distance -> (ownIndex + distance) % members.size())
                 .toList();
+    }
+
+    /**
+     * Returns a number for the site of each peer, in the order of {@link #listPeers}. This gateway's site is 0.
+     *
+     * @param memberSites one name for each member; if empty, each member is a site of its own
+     */
+    public SequencedMap<Endpoint, Integer> numberPeerSites(List<String> memberSites) {
+        IntUnaryOperator findSiteIndex =
+                member -> memberSites.isEmpty() ? member : memberSites.indexOf(memberSites.get(member));
+        SequencedMap<Endpoint, Integer> sitesByPeer = new LinkedHashMap<>();
+        for (int peer : listPeerIndexes()) {
+            sitesByPeer.put(
+                    members.get(peer),
+                    Math.floorMod(findSiteIndex.applyAsInt(peer) - findSiteIndex.applyAsInt(ownIndex), members.size()));
+        }
+        return sitesByPeer;
     }
 }

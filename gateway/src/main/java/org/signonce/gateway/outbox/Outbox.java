@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -60,15 +61,15 @@ public final class Outbox {
         boolean isStalled();
     }
 
-    /** Opens the outbox's log. {@code peers} are the other members of the group, in order of preference. */
+    /** Opens the outbox's log. {@code sitesByPeer} has the other members in order of preference; site 0 is this one's. */
     public Outbox(
             Environment environment,
             NetworkId networkId,
             GatewayConfig config,
             OutboxKind kind,
-            List<Endpoint> peers,
+            SequencedMap<Endpoint, Integer> sitesByPeer,
             RecentSpends recentSpends) {
-        this(environment, networkId, config, kind, peers, recentSpends, kind.getIndexCapacity());
+        this(environment, networkId, config, kind, sitesByPeer, recentSpends, kind.getIndexCapacity());
     }
 
     Outbox(
@@ -76,17 +77,17 @@ public final class Outbox {
             NetworkId networkId,
             GatewayConfig config,
             OutboxKind kind,
-            List<Endpoint> peers,
+            SequencedMap<Endpoint, Integer> sitesByPeer,
             RecentSpends recentSpends,
             int indexCapacity) {
         this.recentSpends = recentSpends;
         this.environment = environment;
         this.kind = kind;
-        this.peers = peers;
+        this.peers = List.copyOf(sitesByPeer.keySet());
         RecordLog log = environment.getStorage().openLog(kind.getLogName());
         this.store = new OutboxStore(environment, networkId, log, indexCapacity, this::handleIndexedEntry);
         this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes());
-        this.replicator = new OutboxReplicator(environment, kind, peers);
+        this.replicator = new OutboxReplicator(environment, kind, sitesByPeer);
         this.takeoverDelayMillis = config.takeoverDelayMillis();
         this.incarnation = environment.getRandom().nextLong();
         Counter takeovers = environment

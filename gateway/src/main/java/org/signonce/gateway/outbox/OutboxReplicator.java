@@ -2,9 +2,11 @@ package org.signonce.gateway.outbox;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.signonce.gateway.group.PaymentIdClaims;
 import org.signonce.protocol.codec.Empty;
@@ -18,10 +20,12 @@ import org.signonce.runtime.rpc.Endpoint;
 /**
  * Copies this gateway's records to its peers and sends them heartbeats.
  *
- * <p>A record goes to the nearest peer. If it lacks two durable copies after a short delay, or that peer fails, it goes to the
- * others too, so neither a slow peer nor a slow local disk delays it for long.
+ * <p>A record goes to the nearest peer in another site. If it is not durable in two sites after a short delay, or that peer
+ * fails, it goes to the others too, so neither a slow peer nor a slow local disk delays it for long.
  */
 final class OutboxReplicator {
+    private static final int LOCAL_SITE = 0;
+
     /** Added to the first peer's round trip. */
     private static final long HEDGE_DELAY_MILLIS = 20;
 
@@ -36,28 +40,32 @@ final class OutboxReplicator {
     private final Method<OutboxRecord, Empty> replicateMethod;
     private final Method<Heartbeat, Empty> heartbeatMethod;
     private final List<Peer> peers;
-    private final int requiredCopyCount;
+    private final int requiredSiteCount;
 
     private static final class Peer {
         final Endpoint endpoint;
+        final int site;
         boolean isReachable;
         long demotedUntilMillis = Long.MIN_VALUE;
 
         /** Follows a faster heartbeat at once and a slower one by 1 ms, so that a pause does not count as distance. */
         long roundTripMillis;
 
-        Peer(Endpoint endpoint) {
+        Peer(Endpoint endpoint, int site) {
+            this.site = site;
             this.endpoint = endpoint;
         }
     }
 
-    /** {@code peerEndpoints} is in order of preference. Without peers, the local copy suffices. */
-    OutboxReplicator(Environment environment, OutboxKind kind, List<Endpoint> peerEndpoints) {
+    /** {@code sitesByPeer} is in order of preference. Without peers, the local copy suffices. */
+    OutboxReplicator(Environment environment, OutboxKind kind, SequencedMap<Endpoint, Integer> sitesByPeer) {
         this.environment = environment;
         this.replicateMethod = kind.createReplicateMethod();
         this.heartbeatMethod = kind.createHeartbeatMethod();
-        this.peers = peerEndpoints.stream().map(Peer::new).toList();
-        this.requiredCopyCount = peers.isEmpty() ? 1 : 2;
+        this.peers = sitesByPeer.entrySet().stream()
+                .map(entry -> new Peer(entry.getKey(), entry.getValue()))
+                .toList();
+        this.requiredSiteCount = peers.isEmpty() ? 1 : 2;
     }
 
     /** Returns whether a new record can be expected to get its copies. */
@@ -65,10 +73,11 @@ final class OutboxReplicator {
         return peers.isEmpty() || countReachablePeers() > 0;
     }
 
+    /** Counts only the peers in other sites. */
     int countReachablePeers() {
         int count = 0;
         for (Peer peer : peers) {
-            count += peer.isReachable ? 1 : 0;
+            count += peer.isReachable && peer.site != LOCAL_SITE ? 1 : 0;
         }
         return count;
     }
@@ -92,7 +101,7 @@ final class OutboxReplicator {
     Runnable replicate(OutboxRecord record, PaymentIdClaims claims, Consumer<WriteResult> callback) {
         Replication replication = new Replication(record, claims, callback);
         replication.start();
-        return () -> replication.finishWrite(true);
+        return () -> replication.finishWrite(LOCAL_SITE, true);
     }
 
     private static boolean recordResult(Peer peer, CallResult<?> result) {
@@ -106,7 +115,8 @@ final class OutboxReplicator {
                 peers.stream().mapToLong(peer -> peer.roundTripMillis).min().orElseThrow();
         return Collections.min(
                 peers,
-                Comparator.comparing((Peer peer) -> !peer.isReachable)
+                Comparator.comparing((Peer peer) -> peer.site == LOCAL_SITE)
+                        .thenComparing(peer -> !peer.isReachable)
                         .thenComparingLong(peer -> Math.max(nowMillis, peer.demotedUntilMillis))
                         .thenComparingLong(
                                 peer -> Math.max(nearestMillis + ROUND_TRIP_TOLERANCE_MILLIS, peer.roundTripMillis)));
@@ -120,7 +130,7 @@ final class OutboxReplicator {
         private final List<Peer> unaskedPeers = new ArrayList<>(peers);
         private Cancellable hedgeTimer = Cancellable.NONE;
         private int outstandingWriteCount = 1;
-        private int copyCount;
+        private final BitSet durableSites = new BitSet();
         private boolean isDecided;
 
         Replication(OutboxRecord record, PaymentIdClaims claims, Consumer<WriteResult> callback) {
@@ -141,18 +151,18 @@ final class OutboxReplicator {
             });
         }
 
-        void finishWrite(boolean isDurable) {
+        void finishWrite(int site, boolean isDurable) {
             outstandingWriteCount--;
             if (isDecided) {
                 return;
             }
             if (isDurable) {
-                copyCount++;
+                durableSites.set(site);
             } else {
                 sendToUnaskedPeers();
             }
-            if (copyCount >= requiredCopyCount || outstandingWriteCount == 0) {
-                decide(new WriteResult(copyCount >= requiredCopyCount, PaymentIdClaims.NONE));
+            if (durableSites.cardinality() >= requiredSiteCount || outstandingWriteCount == 0) {
+                decide(new WriteResult(durableSites.cardinality() >= requiredSiteCount, PaymentIdClaims.NONE));
             }
         }
 
@@ -185,7 +195,7 @@ final class OutboxReplicator {
                     // The check is off until the peer is upgraded. The peer still gets the IDs in the background.
                     sendWithoutClaims(peer);
                 } else {
-                    finishWrite(recordResult(peer, result));
+                    finishWrite(peer.site, recordResult(peer, result));
                 }
             });
         }
@@ -198,7 +208,7 @@ final class OutboxReplicator {
                             replicateMethod,
                             record,
                             CALL_TIMEOUT,
-                            result -> finishWrite(recordResult(peer, result)));
+                            result -> finishWrite(peer.site, recordResult(peer, result)));
         }
     }
 }

@@ -68,7 +68,7 @@ class OutboxSpillTest {
                     networkId,
                     GatewayConfig.DEFAULTS,
                     OutboxKind.CERTIFICATES,
-                    membership.listPeers(),
+                    membership.numberPeerSites(List.of()),
                     new RecentSpends(environment, networkId, membership, 1),
                     INDEX_CAPACITY);
             outbox.start(this);

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.HostList;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
@@ -24,7 +25,8 @@ public final class MultiHostDeployment {
 
     /** The last {@code workerCount} of {@code hosts} generate load; the others share the nodes round robin. */
     public static Deployment generate(
-            Path directory, Workload workload, List<String> hosts, int workerCount, int firstPort) throws IOException {
+            Path directory, Workload workload, List<HostList.Host> hosts, int workerCount, int firstPort)
+            throws IOException {
         if (workerCount < 1 || workerCount >= hosts.size()) {
             throw new IllegalArgumentException("the worker count must be in [1, %d] for %d hosts, got %d"
                     .formatted(hosts.size() - 1, hosts.size(), workerCount));
@@ -43,7 +45,11 @@ public final class MultiHostDeployment {
                 nodes.stream()
                         .map(node -> node.host() + " " + node.name() + " " + node.role())
                         .toList());
-        Files.write(directory.resolve("workers.txt"), hosts.subList(serverCount, hosts.size()));
+        Files.write(
+                directory.resolve("workers.txt"),
+                hosts.subList(serverCount, hosts.size()).stream()
+                        .map(HostList.Host::name)
+                        .toList());
         return deployment;
     }
 

@@ -125,6 +125,7 @@ final class NodeFaults {
                 node.group(),
                 node.index(),
                 DUPLICATE_HOST,
-                node.port());
+                node.port(),
+                node.site());
     }
 }
