@@ -16,10 +16,11 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** The committees that a wallet knows, and which of them are fit to guard its funds. */
-final class CommitteeSelector {
+public final class CommitteeSelector {
     /** Exceeds any number of convictions. */
     private static final long RETIRED_PENALTY = 1_000;
 
@@ -29,15 +30,15 @@ final class CommitteeSelector {
     private final Set<Integer> retiredIds = new HashSet<>();
 
     private final Set<PublicKey> convictedOperators = new HashSet<>();
-    private List<Integer> dueIds = List.of();
+    private @Nullable RegistryDetails details;
 
-    CommitteeSelector(List<Committee> genesisCommittees) {
+    public CommitteeSelector(List<Committee> genesisCommittees) {
         genesisCommittees.forEach(committee -> committees.put(committee.id(), committee));
     }
 
-    /** @param dueIds the retired committees whose migration has reached this wallet */
-    void update(Registry registry, List<Integer> dueIds) {
-        this.dueIds = dueIds;
+    public void update(RegistryDetails details) {
+        this.details = details;
+        Registry registry = details.registry();
         registry.committees().forEach(committee -> committees.put(committee.id(), committee));
         retiredIds.clear();
         retiredIds.addAll(registry.retiredCommitteeIds());
@@ -98,8 +99,8 @@ final class CommitteeSelector {
      * Returns whether funds leave {@code sourceId} for {@code targetId} before their renewal. A few convictions in a wide
      * committee are no reason, since all of its wallets would move at once.
      */
-    boolean shouldMove(int sourceId, int targetId) {
-        return dueIds.contains(sourceId)
+    public boolean shouldMove(long keyHash, int sourceId, int targetId) {
+        return (details != null && details.isMigrationDue(sourceId, keyHash))
                 || (isCompromised(sourceId)
                         && (!isCompromised(targetId) || countConvictions(sourceId) > countConvictions(targetId)));
     }
@@ -110,6 +111,15 @@ final class CommitteeSelector {
      * one by the owner's hash, which spreads wallets evenly.
      */
     List<Integer> rankCommittees(WalletState state, @Nullable Integer preferredId) {
+        Map<Integer, Long> fundsByCommittee = new HashMap<>();
+        for (HeldLock held : state.locks.values()) {
+            fundsByCommittee.merge(held.lock.committeeId(), held.getUnsignedAmount(), Long::sum);
+        }
+        return rankCommittees(PartitionKey.hashKey(state.networkId, state.owner), fundsByCommittee, preferredId);
+    }
+
+    public List<Integer> rankCommittees(
+            long keyHash, Map<Integer, Long> fundsByCommittee, @Nullable Integer preferredId) {
         Comparator<Integer> health =
                 Comparator.comparing(this::isCompromised).thenComparingLong(this::countConvictions);
         Map<Integer, List<Integer>> idsByHealth = new TreeMap<>(health);
@@ -118,13 +128,9 @@ final class CommitteeSelector {
                 idsByHealth.computeIfAbsent(id, _ -> new ArrayList<>()).add(id);
             }
         }
-        Map<Integer, Long> fundsByCommittee = new HashMap<>();
-        for (HeldLock held : state.locks.values()) {
-            fundsByCommittee.merge(held.lock.committeeId(), held.getUnsignedAmount(), Long::sum);
-        }
         List<Integer> rankedIds = new ArrayList<>();
         for (List<Integer> ids : idsByHealth.values()) {
-            Collections.rotate(ids, -(int) (PartitionKey.hashKey(state.networkId, state.owner) % ids.size()));
+            Collections.rotate(ids, -(int) (keyHash % ids.size()));
             ids.sort(Comparator.<Integer, Boolean>comparing(id -> !id.equals(preferredId))
                     .thenComparingLong(id -> -fundsByCommittee.getOrDefault(id, -1L)));
             rankedIds.addAll(ids);

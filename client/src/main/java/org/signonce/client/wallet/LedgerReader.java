@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
-import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.Decision;
@@ -133,8 +132,7 @@ final class LedgerReader {
 
     private void applyRegistry(RegistryDetails details) {
         poller.addOperators(details.registry());
-        committees.update(
-                details.registry(), details.listCommitteesToLeave(PartitionKey.hashKey(state.networkId, state.owner)));
+        committees.update(details);
         Map<Integer, Long> penalties = committees.computePenalties();
         if (!penalties.equals(state.committeePenalties)) {
             state.committeePenalties = penalties;

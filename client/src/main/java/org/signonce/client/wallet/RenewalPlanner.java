@@ -3,6 +3,7 @@ package org.signonce.client.wallet;
 import java.util.ArrayList;
 import java.util.List;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Spend;
 
 /**
@@ -26,6 +27,7 @@ final class RenewalPlanner {
 
     /** Returns the inputs of each renewal into {@code targetCommitteeId}. It changes no lock. */
     List<List<Input>> planStep(int targetCommitteeId, long timeMillis) {
+        long keyHash = PartitionKey.hashKey(state.networkId, state.owner);
         List<HeldLock> moving = new ArrayList<>();
         List<HeldLock> staying = new ArrayList<>();
         for (HeldLock held : state.locks.values()) {
@@ -34,7 +36,7 @@ final class RenewalPlanner {
                     && schedule.isSpendable(held.lock, timeMillis)
                     && committees.canCertify(held.lock.committeeId())) {
                 boolean moves = schedule.isDueForRenewal(held.lock, timeMillis)
-                        || committees.shouldMove(held.lock.committeeId(), targetCommitteeId);
+                        || committees.shouldMove(keyHash, held.lock.committeeId(), targetCommitteeId);
                 (moves ? moving : staying).add(held);
             }
         }

@@ -53,7 +53,7 @@ final class ShopperModel {
             }
             rank = drawUniformWalletRank();
         }
-        if (drawBoolean(traffic.topUpRatio())) {
+        if (drawBoolean(traffic.topUpRatio()) || funding.getCommittees().shouldMove(wallets, rank)) {
             startTopUp(rank);
         }
         return new Purchase(
@@ -93,6 +93,7 @@ final class ShopperModel {
         ranksToppingUp.set(rank);
         funding.requestTopUp(
                 wallets.getWalletIndex(rank),
+                funding.getCommittees().selectCommittee(wallets, rank),
                 locks -> eventLoop.execute(() -> {
                     wallets.replaceLocks(rank, locks);
                     ranksToppingUp.clear(rank);

@@ -16,11 +16,12 @@ import org.signonce.testkit.workload.TrafficSpec;
 final class WalletFunding {
     private static final long TOP_UP_INTERVAL_MILLIS = 500;
 
-    private record TopUp(int walletIndex, Consumer<WalletPool.LockSet> onConfirmed) {}
+    private record TopUp(int walletIndex, int committeeId, Consumer<WalletPool.LockSet> onConfirmed) {}
 
     private final RunContext context;
     private final TrafficSpec traffic;
     private final WalletKeys keys;
+    private final CommitteeFollower committees;
 
     /** Bounded by the wallet count, because a wallet has at most one top-up in progress. */
     private final BlockingQueue<TopUp> requestedTopUps = new LinkedBlockingQueue<>();
@@ -29,19 +30,25 @@ final class WalletFunding {
         this.context = context;
         this.traffic = context.getWorkload().traffic();
         this.keys = keys;
+        this.committees = new CommitteeFollower(context);
+    }
+
+    CommitteeFollower getCommittees() {
+        return committees;
     }
 
     FundedLocks fundAllWallets() throws InterruptedException {
-        return fundWallets(keys.getCount(), position -> position);
+        return fundWallets(keys.getCount(), position -> position, keys::getCommitteeId);
     }
 
     /** Thread-safe; {@code onConfirmed} runs on another thread once the new locks are spendable. */
-    void requestTopUp(int walletIndex, Consumer<WalletPool.LockSet> onConfirmed) {
-        requestedTopUps.add(new TopUp(walletIndex, onConfirmed));
+    void requestTopUp(int walletIndex, int committeeId, Consumer<WalletPool.LockSet> onConfirmed) {
+        requestedTopUps.add(new TopUp(walletIndex, committeeId, onConfirmed));
     }
 
     /** Submits the requested top-ups periodically until the run ends. */
     void startTopUps() {
+        committees.startPolling();
         context.startTask(() -> {
             while (true) {
                 List<TopUp> topUps = new ArrayList<>(List.of(requestedTopUps.take()));
@@ -53,22 +60,34 @@ final class WalletFunding {
     }
 
     private void fundTopUps(List<TopUp> topUps) throws InterruptedException {
-        FundedLocks locks =
-                fundWallets(topUps.size(), position -> topUps.get(position).walletIndex());
+        FundedLocks locks = fundWallets(
+                topUps.size(),
+                position -> topUps.get(position).walletIndex(),
+                position -> topUps.get(position).committeeId());
         for (int position = 0; position < topUps.size(); position++) {
+            if (topUps.get(position).committeeId()
+                    != keys.getCommitteeId(topUps.get(position).walletIndex())) {
+                context.getCounters().add("top_ups.other_committee", 1);
+            }
             int firstIndex = position * traffic.inputsPerSpend().max();
-            topUps.get(position).onConfirmed().accept(new WalletPool.LockSet(locks, firstIndex));
+            topUps.get(position)
+                    .onConfirmed()
+                    .accept(new WalletPool.LockSet(
+                            locks, firstIndex, topUps.get(position).committeeId()));
         }
         context.getCounters().add("top_ups", topUps.size());
     }
 
-    private FundedLocks fundWallets(int walletCount, IntUnaryOperator walletIndexes) throws InterruptedException {
+    private FundedLocks fundWallets(int walletCount, IntUnaryOperator walletIndexes, IntUnaryOperator committeeIds)
+            throws InterruptedException {
         long fallbackTimeMillis = context.getLedger().fetchTimeMillis() + traffic.lockLifetimeMillis();
         int locksPerWallet = traffic.inputsPerSpend().max();
         return context.getFunder().fundLocks(Math.multiplyExact(walletCount, locksPerWallet), lockIndex -> {
             int walletIndex = walletIndexes.applyAsInt(lockIndex / locksPerWallet);
-            var terms =
-                    new LockTerms(keys.getPublicKey(walletIndex), keys.getCommitteeId(walletIndex), fallbackTimeMillis);
+            var terms = new LockTerms(
+                    keys.getPublicKey(walletIndex),
+                    committeeIds.applyAsInt(lockIndex / locksPerWallet),
+                    fallbackTimeMillis);
             return new LockOrder(terms, traffic.lockAmount());
         });
     }

@@ -75,6 +75,10 @@ public final class WalletKeys {
         return PartitionKey.getCommitteeId(partitionKeys[walletIndex]);
     }
 
+    long getKeyHash(int walletIndex) {
+        return PartitionKey.getKeyHash(partitionKeys[walletIndex]);
+    }
+
     public SigningKey deriveSigningKey(int walletIndex) {
         return deriveCandidateKey(candidateNumbers[walletIndex]);
     }

@@ -21,7 +21,7 @@ import org.signonce.testkit.workload.TrafficSpec;
 /** The wallets of one load thread, addressed by popularity rank. Each spends its locks from left to right. */
 final class WalletPool {
     /** A wallet's locks: consecutive entries of {@code locks} from {@code firstIndex} on. */
-    record LockSet(FundedLocks locks, int firstIndex) {}
+    record LockSet(FundedLocks locks, int firstIndex, int committeeId) {}
 
     private final NetworkId networkId;
     private final WalletKeys keys;
@@ -52,7 +52,11 @@ final class WalletPool {
     }
 
     int getCommitteeId(int rank) {
-        return keys.getCommitteeId(walletIndexes[rank]);
+        return getLockSet(rank).committeeId();
+    }
+
+    long getKeyHash(int rank) {
+        return keys.getKeyHash(walletIndexes[rank]);
     }
 
     /** The first lock takes the largest part of every spend, so it runs out first. */
@@ -109,6 +113,9 @@ final class WalletPool {
 
     private LockSet getLockSet(int rank) {
         LockSet topUp = topUps.get(rank);
-        return topUp != null ? topUp : new LockSet(initialLocks, walletIndexes[rank] * locksPerWallet);
+        return topUp != null
+                ? topUp
+                : new LockSet(
+                        initialLocks, walletIndexes[rank] * locksPerWallet, keys.getCommitteeId(walletIndexes[rank]));
     }
 }

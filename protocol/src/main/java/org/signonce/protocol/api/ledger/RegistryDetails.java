@@ -32,12 +32,10 @@ public record RegistryDetails(Registry registry, List<Migration> migrations) imp
                 reader.readList("migration count", registry.committees().size(), Migration::readFrom));
     }
 
-    /** Returns the committees that the owner with {@code keyHash} should leave now. */
-    public List<Integer> listCommitteesToLeave(long keyHash) {
+    /** Returns whether the owner with {@code keyHash} should leave {@code committeeId} now. */
+    public boolean isMigrationDue(int committeeId, long keyHash) {
         return migrations.stream()
-                .filter(migration -> keyHash < migration.endKeyHash)
-                .map(Migration::committeeId)
-                .toList();
+                .anyMatch(migration -> migration.committeeId == committeeId && keyHash < migration.endKeyHash);
     }
 
     @Override
