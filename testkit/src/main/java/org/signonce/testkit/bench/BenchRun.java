@@ -1,5 +1,6 @@
 package org.signonce.testkit.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,15 +13,19 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.signonce.checker.CheckReport;
 import org.signonce.checker.HistoryChecker;
+import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.config.Json;
 import org.signonce.testkit.adversary.Adversaries;
 import org.signonce.testkit.fault.FaultSchedule;
 import org.signonce.testkit.load.FloodingTerminal;
 import org.signonce.testkit.load.HonestTraffic;
 import org.signonce.testkit.report.AttemptStatistics;
 import org.signonce.testkit.report.FaultEvent;
+import org.signonce.testkit.report.ReportBuilder;
 import org.signonce.testkit.report.ResourceUsage;
 import org.signonce.testkit.report.UsageMonitor;
 import org.signonce.testkit.report.VerifyTimer;
@@ -61,6 +66,10 @@ public final class BenchRun implements AutoCloseable {
         this.traffic = context.getWorkload().traffic();
         this.scenarios = new ArrayList<>(Adversaries.createScenarios(context.getWorkload()));
         scenarios.addAll(extraScenarios);
+        if (context.getWorkload().measureLiveHeap()) {
+            scenarios.add(
+                    new LiveHeapSampler(context, options.getClientDirectory().resolveSibling("heap")));
+        }
         if (traffic.floodRatePerSecond() > 0) {
             scenarios.add(new FloodingTerminal());
         }
@@ -148,6 +157,7 @@ public final class BenchRun implements AutoCloseable {
         ledgerRecorder.awaitSettlement(hasFailedTaps());
         context.runTasks(createTasks(Scenario::finish));
         countExitedNodes();
+        countClosedLocks();
         ledgerRecorder.recordBatches(options.getHistoryDirectory());
         return new Measurement(
                 startTimeMillis,
@@ -193,6 +203,23 @@ public final class BenchRun implements AutoCloseable {
             if (context.getCluster().findProcess(node).isEmpty()) {
                 context.getCounters().increment("exited_nodes");
                 options.progress().accept("Node %s exited unexpectedly".formatted(node.name()));
+            }
+        }
+    }
+
+    private void countClosedLocks() {
+        for (NodeSpec node : context.getCluster().getDeployment().nodes()) {
+            if (node.role() == Role.GUARANTOR
+                    && context.getCluster().findProcess(node).isPresent()) {
+                try {
+                    JsonNode status = Json.getMapper().readTree(NodeProbe.fetchPage(node, "/status"));
+                    context.getCounters()
+                            .add(
+                                    ReportBuilder.CLOSED_LOCK_COUNTER,
+                                    status.findPath("closed_lock_count").asLong());
+                } catch (IOException _) {
+                    // The other members of its shards have the same closed locks.
+                }
             }
         }
     }

@@ -14,7 +14,9 @@ import org.signonce.testkit.workload.TrafficSpec;
 
 /** Creates the honest wallets' locks: all at once before the run, and as top-ups during it. */
 final class WalletFunding {
-    private static final long TOP_UP_INTERVAL_MILLIS = 500;
+    private static final long MIN_TOP_UP_INTERVAL_MILLIS = 500;
+    /** Each group of top-ups reads all lock IDs of its batch. */
+    private static final int MAX_GROUPS_PER_BATCH = 4;
 
     private record TopUp(int walletIndex, int committeeId, Consumer<WalletPool.LockSet> onConfirmed) {}
 
@@ -49,10 +51,13 @@ final class WalletFunding {
     /** Submits the requested top-ups periodically until the run ends. */
     void startTopUps() {
         committees.startPolling();
+        long intervalMillis = Math.max(
+                MIN_TOP_UP_INTERVAL_MILLIS,
+                context.getDirectory().parameters().batchIntervalMillis() / MAX_GROUPS_PER_BATCH);
         context.startTask(() -> {
             while (true) {
                 List<TopUp> topUps = new ArrayList<>(List.of(requestedTopUps.take()));
-                Thread.sleep(TOP_UP_INTERVAL_MILLIS);
+                Thread.sleep(intervalMillis);
                 requestedTopUps.drainTo(topUps);
                 context.startTask(() -> fundTopUps(topUps));
             }

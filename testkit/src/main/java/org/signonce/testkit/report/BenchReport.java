@@ -33,6 +33,8 @@ public record BenchReport(
         double requestsPerTap,
         PaymentBytes paymentBytes,
         @JsonProperty("settlement_lag_ms") SettlementLag settlementLagMillis,
+        long closedLocks,
+        Map<String, Double> liveHeapGrowthRatio,
         Map<String, Double> diskWriteBytesPerTransfer,
         Map<String, Double> diskGrowthBytesPerTransfer,
         Map<String, Long> maxResidentBytes,

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.checker.CheckReport;
+import org.signonce.cluster.Role;
 import org.signonce.testkit.workload.TrafficSpec;
 
 /** Merges the results of a run's workers into its report. */
@@ -21,6 +22,13 @@ public final class ReportBuilder {
 
     /** Followed by a size in bytes, it names the counter of the sampled payments of that size. */
     public static final String PAYMENT_BYTES_PREFIX = "payment_bytes.";
+
+    public static final String CLOSED_LOCK_COUNTER = "max_closed_locks";
+
+    /** Each is followed by a role. */
+    public static final String HALF_TIME_HEAP_PREFIX = "max_half_time_live_heap_bytes.";
+
+    public static final String FINAL_HEAP_PREFIX = "max_final_live_heap_bytes.";
 
     private static final int WINDOW_SECONDS = 10;
 
@@ -87,6 +95,8 @@ public final class ReportBuilder {
                 new BenchReport.SettlementLag(
                         findPercentile(check.settlementLagCounts(), 50),
                         findPercentile(check.settlementLagCounts(), 99)),
+                counters.getValue(CLOSED_LOCK_COUNTER),
+                computeHeapGrowthRatios(),
                 divideByTransfers(usage.diskWriteBytes()),
                 divideByTransfers(usage.diskGrowthBytes()),
                 usage.maxResidentBytes(),
@@ -101,6 +111,19 @@ public final class ReportBuilder {
                                 second.getSuccessRatio(),
                                 BenchReport.Latency.of(second)))
                         .toList());
+    }
+
+    /** Omits a role that lacks either sample. */
+    private Map<String, Double> computeHeapGrowthRatios() {
+        Map<String, Double> ratios = new TreeMap<>();
+        for (Role role : Role.values()) {
+            long halfTimeBytes = counters.getValue(HALF_TIME_HEAP_PREFIX + role);
+            long finalBytes = counters.getValue(FINAL_HEAP_PREFIX + role);
+            if (halfTimeBytes > 0 && finalBytes > 0) {
+                ratios.put(role.toString(), Math.round(1_000.0 * finalBytes / halfTimeBytes) / 1_000.0);
+            }
+        }
+        return ratios;
     }
 
     private BenchReport.PaymentBytes summarizePaymentBytes() {

@@ -11,4 +11,5 @@ public record Workload(
         TrafficSpec traffic,
         CheatingSpec cheating,
         List<OperatorSpec> operators,
-        FaultSpec faults) {}
+        FaultSpec faults,
+        boolean measureLiveHeap) {}

@@ -33,7 +33,8 @@ public final class WorkloadFile {
             @Nullable JsonNode traffic,
             @Nullable JsonNode cheating,
             @Nullable List<OperatorSpec> operators,
-            @Nullable FaultSpec faults) {}
+            @Nullable FaultSpec faults,
+            @Nullable Boolean measureLiveHeap) {}
 
     private WorkloadFile() {}
 
@@ -55,7 +56,8 @@ public final class WorkloadFile {
                     replacePhases(traffic, scalePhases(traffic, overrides)),
                     CheatingSpec.parse(sourceName + ": cheating", toSection(sections.cheating())),
                     Objects.requireNonNullElse(sections.operators(), List.of()),
-                    Objects.requireNonNullElse(sections.faults(), new FaultSpec(List.of(), List.of())));
+                    Objects.requireNonNullElse(sections.faults(), new FaultSpec(List.of(), List.of())),
+                    Boolean.TRUE.equals(sections.measureLiveHeap()));
         } catch (IllegalArgumentException e) {
             throw new ConfigException(sourceName + ": " + e.getMessage(), e);
         }
