@@ -13,7 +13,6 @@ import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockSettlement;
-import org.signonce.guarantor.store.LockState;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RecordTable;
@@ -98,7 +97,7 @@ final class LockSettler {
         return IntStream.range(0, locks.size())
                 .filter(index -> spentRanges.get(index).contains(0, Long.MAX_VALUE))
                 .mapToObj(locks::get)
-                .filter(lock -> table.findLock(lock) instanceof LockState state && state.getRecordCount() == 0)
+                .filter(lock -> !table.isCoalescible(lock))
                 .toList();
     }
 

@@ -13,7 +13,7 @@ import org.signonce.runtime.metrics.Counter;
  */
 public final class Checkpointer {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
-    /** A settled lock takes about half as much in a page as in the table, so a restart reads at most four checkpoints' bytes. */
+    /** Checkpoints then double the bytes written, and a restart reads two to three times the table. */
     private static final int LOG_TO_TABLE_RATIO = 2;
 
     private final Environment environment;
@@ -34,7 +34,7 @@ public final class Checkpointer {
         environment.schedule(CHECK_INTERVAL, () -> {
             long logBytes = store.getLogBytes();
             if (logBytes > config.checkpointMinLogBytes()
-                    && logBytes > LOG_TO_TABLE_RATIO * store.getTable().getLiveBytes()) {
+                    && logBytes > LOG_TO_TABLE_RATIO * store.getTable().estimatePageBytes()) {
                 writePage(store.getLog().getEndPosition(), ScanCursor.START);
             } else {
                 start();

@@ -1,6 +1,7 @@
 package org.signonce.guarantor.store;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -98,7 +99,7 @@ final class LockSegment {
         raiseFallbackTime(slot, range.fallbackTimeMillis());
         schedule.addSlot(slot, getSettlementSeconds(timeSeconds));
         if (isInterval(slot)) {
-            decodeState(slot).write(writer);
+            writeState(slot, writer);
         }
         long gap = range.start() - slots.getNextOffset(slot);
         int length = slots.getValueLength(slot) + writer.size();
@@ -132,29 +133,44 @@ final class LockSegment {
         int length = reader.readBoundedInt("lock value length", reader.getRemaining());
         int offset = reader.getPosition();
         reader.skip(length);
-        boolean mayHaveRecords = length > LockValue.MIN_RECORD_BYTES;
+        LockState.writeInterval(context.writer.reset(), nextOffset - amount, nextOffset);
+        boolean addsInterval =
+                Arrays.equals(context.writer.getBuffer(), 0, context.writer.size(), page, offset, offset + length);
         int slot = slots.findSlot(key);
         if (slot == SlotArray.ABSENT) {
             slot = slots.addSlot(key);
-            if (mayHaveRecords || importState(page, offset, length).getIntervalCount() > 1) {
+            if (!addsInterval) {
                 slots.setValue(slot, page, offset, length);
             }
             recordChange(slot, nextOffset, amount);
+        } else if (addsInterval && isInterval(slot) && getIntervalStart(slot) == nextOffset - amount) {
+            if (nextOffset > slots.getNextOffset(slot)) {
+                recordChange(slot, nextOffset, amount);
+            }
         } else if (!slots.hasValue(slot, page, offset, length)) {
+            LockValue.readState(new ByteReader(context.networkId, page, offset, length), context.importedState);
             applyChange(slot, decodeState(slot), state -> {
-                boolean added = state.addAll(importState(page, offset, length));
+                boolean added = state.addAll(context.importedState);
                 return state.enforceLimits() || added;
             });
         }
         raiseFallbackTime(slot, fallbackTimeMillis);
-        if (mayHaveRecords) {
+        if (!addsInterval) {
             schedule.addSlot(slot, 0);
         }
     }
 
-    private LockState importState(byte[] page, int offset, int length) {
-        LockValue.readState(new ByteReader(context.networkId, page, offset, length), context.importedState);
-        return context.importedState;
+    /** Encodes a lock whose value is empty. */
+    private void writeState(int slot, ByteWriter writer) {
+        if (isInterval(slot)) {
+            LockState.writeInterval(writer, getIntervalStart(slot), slots.getNextOffset(slot));
+        } else {
+            decodedStates.get(slot).write(writer);
+        }
+    }
+
+    private long getIntervalStart(int slot) {
+        return slots.getNextOffset(slot) - slots.getCoveredAmount(slot);
     }
 
     /** Writes the key, fallback time, next offset, covered amount and length-prefixed value of {@code slot}. */
@@ -165,7 +181,7 @@ final class LockSegment {
                 .writeVarint(slots.getCoveredAmount(slot));
         int length = slots.getValueLength(slot);
         if (length == 0) {
-            decodeState(slot).write(context.writer.reset());
+            writeState(slot, context.writer.reset());
             output.writeVarint(context.writer.size()).writeRaw(context.writer.getBuffer(), 0, context.writer.size());
         } else {
             output.writeVarint(length).writeRaw(slots.getValueArray(slot), slots.getValueOffset(slot), length);
@@ -257,8 +273,7 @@ final class LockSegment {
     /** Like {@link #loadState}, for a rare access that should leave an encoded lock encoded. */
     private LockState decodeState(int slot) {
         if (isInterval(slot)) {
-            long end = slots.getNextOffset(slot);
-            context.scratchState.setInterval(end - slots.getCoveredAmount(slot), end);
+            context.scratchState.setInterval(getIntervalStart(slot), slots.getNextOffset(slot));
             return context.scratchState;
         }
         int length = slots.getValueLength(slot);

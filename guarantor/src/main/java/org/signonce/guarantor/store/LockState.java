@@ -114,7 +114,7 @@ public final class LockState {
         return seconds;
     }
 
-    public int getRecordCount() {
+    int getRecordCount() {
         return recordCount;
     }
 
@@ -189,7 +189,15 @@ public final class LockState {
      * state changed.
      */
     boolean coalesceOldRecords(IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
-        boolean changed = coalesceOldest(countOldRecords(nowSeconds), spentRanges, false);
+        int oldCount = countOldRecords(nowSeconds);
+        if (oldCount > 0 && oldCount == recordCount) {
+            long start = Math.min(get(0, START), getIntervalCount() == 0 ? Long.MAX_VALUE : intervals.getStart(0));
+            if (spentRanges.contains(start, getNextOffset())) {
+                setInterval(start, getNextOffset());
+                return true;
+            }
+        }
+        boolean changed = spentRanges.getIntervalCount() > 0 && coalesceOldest(oldCount, spentRanges, false);
         int excessCount = countOldRecords(nowSeconds) - maxUnsettledCount;
         return (excessCount > 0 && coalesceOldest(excessCount, spentRanges, true)) || changed;
     }
@@ -227,6 +235,15 @@ public final class LockState {
                 writer.writeLong(get(index, word));
             }
         }
+    }
+
+    /** Writes what {@link #write} would after {@link #setInterval}. */
+    static void writeInterval(ByteWriter writer, long start, long end) {
+        writer.writeVarint(end - start).writeVarint(start == end ? 0 : 1);
+        if (start < end) {
+            writer.writeVarint(start).writeVarint(end - start);
+        }
+        writer.writeVarint(0).writeVarint(0);
     }
 
     /** Replaces this state by one that {@link #write} encoded. */

@@ -39,6 +39,9 @@ public final class RecordTable {
 
     private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 18;
 
+    /** How much less a lock takes in a page than in its slot and the index. */
+    private static final int PAGE_SAVING_BYTES_PER_LOCK = 32;
+
     private static final SlotArray EMPTY_SLOTS = new SlotArray(0, 0, new BlockPool());
 
     private final LockSegment.Context context;
@@ -305,6 +308,11 @@ public final class RecordTable {
                 + closedLocks.getLiveBytes();
     }
 
+    /** Returns roughly the size of all pages. */
+    long estimatePageBytes() {
+        return getLiveBytes() - PAGE_SAVING_BYTES_PER_LOCK * countLocks(KeyRange.ALL);
+    }
+
     /** Returns the bytes that the table has reserved for the values of locks. It keeps them when locks are removed. */
     public long getReservedValueBytes() {
         return context.pool.getCapacityBytes();
@@ -354,10 +362,11 @@ public final class RecordTable {
 
     /** Applies {@link LockState#coalesceOldRecords} to a lock, if present. Returns how many old records remain. */
     public int coalesceLock(LockKey key, IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
-        int slot = getSlots(key).findSlot(key);
-        return slot == SlotArray.ABSENT || getOrCreateSegment(key).isInterval(slot)
+        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        int slot = segment == null ? SlotArray.ABSENT : segment.getSlots().findSlot(key);
+        return segment == null || slot == SlotArray.ABSENT || segment.isInterval(slot)
                 ? 0
-                : getOrCreateSegment(key).coalesceLock(slot, spentRanges, nowSeconds, maxUnsettledCount);
+                : segment.coalesceLock(slot, spentRanges, nowSeconds, maxUnsettledCount);
     }
 
     /** Returns whether a lock has an exact record or a gap. */
