@@ -46,7 +46,9 @@ final class AvailabilityRecorder {
 
     /** Records a fault that has just ended, if it may have blocked failed taps or kept a guarantor from the ledger. */
     void recordFault(FaultEvent fault) {
-        if (fault.type().isReconfiguration() || fault.type() == FaultType.CLOCK_STEP) {
+        if (fault.type().isReconfiguration()
+                || fault.type() == FaultType.CLOCK_STEP
+                || fault.type() == FaultType.RETIRE_COMMITTEE) {
             return;
         }
         Role role = context.getCluster()

@@ -11,11 +11,15 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.testkit.fault.process.FaultController;
 import org.signonce.testkit.fault.process.FaultyNodeMain;
@@ -40,6 +44,7 @@ public final class FaultSchedule implements AutoCloseable {
     private final Consumer<FaultEvent> onHealed;
     private final Queue<RunContext.RunningTask> startedFaults = new ConcurrentLinkedQueue<>();
     private final Queue<FaultEvent> events = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger retiredCommitteeCount = new AtomicInteger();
     private final int durationSeconds;
     private long originNanos;
 
@@ -126,6 +131,10 @@ public final class FaultSchedule implements AutoCloseable {
             runRollingRestart(action);
             return;
         }
+        if (action.type() == FaultType.RETIRE_COMMITTEE) {
+            retireCommittee(action);
+            return;
+        }
         while (getElapsedSeconds() < durationSeconds) {
             Optional<RunContext.Task> fault = action.type().isReconfiguration()
                     ? acquireOperator(action, random)
@@ -136,6 +145,24 @@ public final class FaultSchedule implements AutoCloseable {
             }
             Thread.sleep(TARGET_POLL_INTERVAL_MILLIS);
         }
+    }
+
+    private void retireCommittee(Action action) throws InterruptedException {
+        double startSeconds = getElapsedSeconds();
+        int committeeId = retiredCommitteeCount.getAndIncrement();
+        SignedOperation operation = context.getLedger()
+                .signOperation(
+                        new Operation.RetireCommittee(committeeId),
+                        context.getCluster().getDeployment().readIssuerKey());
+        Outcome outcome = context.getLedger()
+                .submitOperations(List.of(operation))
+                .getFirst()
+                .outcome();
+        if (outcome.isRefusal()) {
+            throw new IllegalStateException(
+                    "the ledger refused to retire committee %d: %s".formatted(committeeId, outcome.getExternalName()));
+        }
+        recordEvent(action, List.of("committee-" + committeeId), startSeconds);
     }
 
     /** Restarts one node at a time, and counts the nodes that remain when the measured interval ends. */

@@ -62,7 +62,7 @@ final class NodeFaults {
             case OLD_DISK -> copyNodeDirectory(node);
             case DUPLICATE_PROCESS -> startDuplicate(node);
             case CLOCK_STEP -> controller.stepWallClock(node, Duration.ofMillis(action.amountMillis()));
-            case SHARD_SPLIT, SHARD_MERGE, SHARD_MOVE ->
+            case SHARD_SPLIT, SHARD_MERGE, SHARD_MOVE, RETIRE_COMMITTEE ->
                 throw new IllegalArgumentException(action.type() + " is not a node fault");
         }
     }
@@ -80,7 +80,7 @@ final class NodeFaults {
                     controller.stepWallClock(node, Duration.ofMillis(-action.amountMillis()));
                 }
             }
-            case SHARD_SPLIT, SHARD_MERGE, SHARD_MOVE ->
+            case SHARD_SPLIT, SHARD_MERGE, SHARD_MOVE, RETIRE_COMMITTEE ->
                 throw new IllegalArgumentException(action.type() + " is not a node fault");
         }
     }

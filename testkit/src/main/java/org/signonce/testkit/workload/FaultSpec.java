@@ -35,7 +35,8 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
                 throw new IllegalArgumentException(
                         "role and node are mutually exclusive, got " + role + " and " + node);
             }
-            if (type == FaultType.ROLLING_RESTART && (node != null || wholeGroup)) {
+            if ((type == FaultType.ROLLING_RESTART || type == FaultType.RETIRE_COMMITTEE)
+                    && (node != null || wholeGroup)) {
                 throw new IllegalArgumentException("node and whole_group are not supported for type " + type);
             }
             requireRange("duration_millis", durationMillis, 0, MAX_MILLIS);

@@ -20,7 +20,8 @@ public enum FaultType {
     SHARD_SPLIT,
     SHARD_MERGE,
     SHARD_MOVE,
-    LEDGER_STALL;
+    LEDGER_STALL,
+    RETIRE_COMMITTEE;
 
     /** Returns whether this is an administrative change of a shard map, during which every node stays healthy. */
     public boolean isReconfiguration() {
