@@ -89,6 +89,9 @@ public final class GuarantorScenario {
                 .toList();
         sender.requestUntilAnswered(probes, MAX_RECOVERY_ATTEMPTS);
         List<Payment> honestPayments = sender.createHonestPayments();
+        // With a false answer about these coins, a member whose clock is ahead would end their retries.
+        operator.limitFalseSpentRanges(
+                honestPayments.getFirst().spend().inputs().getFirst().offset());
         int voteCount = sender.requestUntilAnswered(honestPayments, MAX_RECOVERY_ATTEMPTS);
         if (voteCount != honestPayments.size()) {
             throw simulation.createFailure(

@@ -1,7 +1,6 @@
 package org.signonce.simulator.guarantor;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,6 +82,7 @@ public final class SimulatedOperator {
     private final Map<Long, List<Long>> closedNumbersByIdWord = new HashMap<>();
 
     private int feedPageRanges = 8;
+    private long falselySpentEnd = Long.MAX_VALUE;
 
     /**
      * Starts the nodes {@code n0}, {@code n1} and so on, whose shards have no members yet.
@@ -221,6 +221,11 @@ public final class SimulatedOperator {
                 lock.id().word0(), List.of(lock.provenLock().proof().getLockNumber()));
     }
 
+    /** Makes the ledger stop claiming that the coins of open locks from {@code offset} on are spent. */
+    void limitFalseSpentRanges(long offset) {
+        falselySpentEnd = offset;
+    }
+
     public void setFeedPageRanges(int rangeCount) {
         feedPageRanges = rangeCount;
     }
@@ -249,8 +254,11 @@ public final class SimulatedOperator {
         // This false answer makes the nodes forget as much as they can, which must never lead to a second signature.
         network.register(
                 LedgerMethods.GET_SPENT_RANGES,
-                (_, locks, responder) ->
-                        responder.respond(Collections.nCopies(locks.size(), IntervalSet.ofBounds(0, Long.MAX_VALUE))));
+                (_, locks, responder) -> responder.respond(locks.stream()
+                        .map(lock -> IntervalSet.ofBounds(
+                                0,
+                                closedNumbersByIdWord.containsKey(lock.idWord0()) ? Long.MAX_VALUE : falselySpentEnd))
+                        .toList()));
         network.register(
                 LedgerMethods.GET_CLOSED_LOCK_NUMBERS,
                 (_, locks, responder) -> responder.respond(locks.stream()
