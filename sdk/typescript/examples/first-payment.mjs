@@ -18,6 +18,7 @@ await wallet.ledger.submitOperation(signOperation(network.networkId, new Signing
 await wallet.fund(1000n);
 await Promise.all([wallet.awaitPendingFunds(), terminal.connect()]);
 
+if (!terminal.hasCapacity()) throw new Error("the gateways are overloaded or unreachable; tap again");
 const invoice = terminal.beginTap(280n);
 const payment = await wallet.pay(invoice);
 // The first payments of a new cluster are slower than the default timeout of 300 ms.

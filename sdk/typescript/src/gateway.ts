@@ -2,7 +2,6 @@ import {
   bool,
   type Codec,
   count,
-  empty,
   encode,
   type Hex,
   list,
@@ -14,6 +13,7 @@ import {
   varint,
 } from "./codec.js";
 import { hashCodec, keyCodec } from "./crypto.js";
+import { GatewayRouter, KEPT_GATEWAYS } from "./gateway-router.js";
 import type { Network } from "./network.js";
 import {
   amountCodec,
@@ -27,11 +27,15 @@ import {
 } from "./objects.js";
 import { isRetryable, type RefusalCode, refusalCodeCodec } from "./refusals.js";
 import { type Deadline, retryUntil } from "./retry.js";
+import { ADMIT_ALL, ADVICE_VALIDITY_MILLIS, TapThrottle } from "./tap-throttle.js";
 import { CallError, type Endpoint, getOnlyElement, type Method, type Transport } from "./transport.js";
 import { type Certificate, certificateCodec } from "./votes.js";
 
 const MAX_REQUEST_TIMEOUT_MILLIS = 60_000;
 const ATTEMPT_TIMEOUT_MILLIS = 5_000;
+const PROBE_TIMEOUT_MILLIS = 10_000;
+/** The gateway's timeout is shorter by this much, so that its answer to a late payment does not count as silence. */
+const REPLY_MARGIN_MILLIS = 10;
 const SETTLEMENT_STATES = [
   "unknown",
   "received",
@@ -95,19 +99,21 @@ function defineSettlementMethod<Q>(id: number, request: Codec<Q>): SettlementMet
   return { id, request: list(request, 1024), response: list(settlementOutcomeCodec) };
 }
 
-const SUBMIT_PAYMENTS = {
-  id: 400,
-  request: list(
-    struct({
-      credential: optional(credentialCodec),
-      payment: paymentCodec,
-      expectedAmount: varint,
-      timeoutMillis: count,
-      extraVotes: count,
-      includeCertificate: bool,
-    }),
-  ),
-  response: list(paymentOutcomeCodec),
+const paymentRequestsCodec = list(
+  struct({
+    credential: optional(credentialCodec),
+    payment: paymentCodec,
+    expectedAmount: varint,
+    timeoutMillis: count,
+    extraVotes: count,
+    includeCertificate: bool,
+  }),
+);
+const SUBMIT_PAYMENTS = { id: 400, request: paymentRequestsCodec, response: list(paymentOutcomeCodec) };
+const SUBMIT_PAYMENTS_WITH_ADVICE = {
+  id: 430,
+  request: struct({ requests: paymentRequestsCodec, followedPercent: count }),
+  response: struct({ outcomes: list(paymentOutcomeCodec), admitPercent: count }),
 };
 const paymentFields = { signedSpend: signedSpendCodec, locks: list(provenLockCodec) };
 const REVERSE_PAYMENTS = defineSettlementMethod(
@@ -120,7 +126,6 @@ const REFUND_PAYMENTS = defineSettlementMethod(
 );
 const GET_PAYMENT_STATUS = defineSettlementMethod(407, struct({ credential: credentialCodec, spend: spendCodec }));
 const COMPLETE_SPENDS = defineSettlementMethod(408, struct(paymentFields));
-const GET_TIME_BOUND = { id: 404, request: empty, response: varint };
 
 /** Parses an API key. The error does not repeat the key, which is a secret. */
 export function parseCredential(apiKey: string): Credential {
@@ -137,75 +142,123 @@ export function parseCredential(apiKey: string): Credential {
 export type GatewayOptions = {
   /** The organization whose gateways to use. Default: that of the first gateway group. */
   acquirer?: string;
-  /** The silence after which a payment also goes to a second gateway. Default: 100. */
+  /** The least silence after which a payment also goes to a second gateway. Default: 150. */
   hedgeDelayMillis?: number;
 };
 
+/** Returns whether the payment ran out of time or operators at its gateway. */
+function isTimeout(outcome: PaymentOutcome): boolean {
+  return outcome.kind === "refused" ? outcome.code === "quorum_unavailable" : outcome.kind !== "accepted";
+}
+
+function hasCode(outcome: PaymentOutcome, ...codes: RefusalCode[]): boolean {
+  return outcome.kind === "refused" && codes.includes(outcome.code);
+}
+
 export class GatewayClient {
-  readonly #endpoints: Endpoint[];
+  readonly router: GatewayRouter;
+  readonly #throttle = new TapThrottle();
+  #lastLatencyMillis = 0;
+  #lastSpend: Spend | undefined;
 
   constructor(
     readonly network: Network,
     readonly transport: Transport,
     readonly options: GatewayOptions,
   ) {
-    this.#endpoints = network.getGatewayGroups(options.acquirer).flat();
+    this.router = new GatewayRouter(network, options.acquirer, {
+      sendProbe: (gateway) => transport.call(gateway, SUBMIT_PAYMENTS, [], PROBE_TIMEOUT_MILLIS),
+      closeIdleConnection: (gateway) => transport.closeIdleConnection?.(gateway),
+    });
   }
 
-  /** Opens the connections, and returns the number of gateways that have a bound on ledger time. */
-  async connect(): Promise<number> {
-    const results = await Promise.allSettled(
-      this.#endpoints.map((endpoint) =>
-        this.transport.call(endpoint, GET_TIME_BOUND, undefined, ATTEMPT_TIMEOUT_MILLIS),
-      ),
-    );
-    return results.filter(({ status }) => status === "fulfilled").length;
+  /** Decides whether to take one more tap: not while no gateway answers, and in an overload only the advised share. */
+  tryAdmitTap(): boolean {
+    if (!this.router.hasUsableGateway()) return false;
+    if (this.#throttle.tryAdmit()) return true;
+    if (this.#lastSpend !== undefined && this.#throttle.tryBeginRenewal()) {
+      // If the call fails, the advice lapses.
+      this.#sendPayments(this.router.selectNextGateway(this.#lastSpend, []), [], ADVICE_VALIDITY_MILLIS).catch(
+        () => {},
+      );
+    }
+    return false;
   }
 
   /**
-   * Asks the preferred gateway, a second one after the hedge delay, and the next one after each retryable failure.
+   * Asks the best gateway, another at once if that is unavailable, and one more if it is silent. A terminal's payment
+   * is not repeated after a refusal for overload, because that would add to the overload.
    * Returns `accepted` only before `deadline`. No other outcome rules out that another gateway has accepted.
    * No reversal follows a request without a credential, so after a second attempt its refusal becomes `pending`.
    */
   submitPayment(request: PaymentRequest, deadline: Deadline): Promise<PaymentOutcome> {
-    const gateways = this.#getGateways(request.payment.signedSpend.spend);
+    const { spend } = request.payment.signedSpend;
+    const isTap = request.credential !== undefined;
+    const minHedgeDelayMillis = this.options.hedgeDelayMillis ?? 150;
+    const silenceStartMillis = performance.now() + minHedgeDelayMillis / 3;
+    const canDetectSilence = isTap && deadline.remainingMillis > minHedgeDelayMillis;
+    const askedGateways: Endpoint[] = [];
     const timers: NodeJS.Timeout[] = [];
-    let attemptCount = 0;
     let activeCount = 0;
+    let result: PaymentOutcome | undefined;
+    this.#lastSpend = spend;
     return new Promise<PaymentOutcome>((resolve, reject) => {
-      const handleOutcome = (outcome: PaymentOutcome) => {
+      const finishPayment = (outcome: PaymentOutcome, silentGateways: Endpoint[]) => {
+        if (canDetectSilence)
+          for (const gateway of silentGateways) this.router.recordSilence(gateway, silenceStartMillis);
+        result = outcome.kind === "refused" && !isTap && askedGateways.length > 1 ? { kind: "pending" } : outcome;
+        resolve(result);
+      };
+      const finishAtDeadline = () => finishPayment({ kind: "timed_out" }, askedGateways);
+      const handleOutcome = (gateway: Endpoint, outcome: PaymentOutcome) => {
         activeCount--;
-        const isFinal = outcome.kind === "accepted" || (outcome.kind === "refused" && !isRetryable(outcome.code));
-        if (deadline.remainingMillis === 0) return resolve({ kind: "timed_out" });
-        if (!isFinal) startAttempt();
-        const isUndecided = outcome.kind === "refused" && request.credential === undefined && attemptCount > 1;
-        if (isFinal || activeCount === 0) resolve(isUndecided ? { kind: "pending" } : outcome);
+        // If the hedge was accepted, the advice of the first gateway concerns only its own fault.
+        if (result?.kind === "accepted" && isTimeout(outcome) && gateway === askedGateways[0])
+          this.#throttle.recordAdvice(ADMIT_ALL);
+        if (result !== undefined) return;
+        if (deadline.remainingMillis === 0) return finishAtDeadline();
+        if (outcome.kind === "accepted" || (outcome.kind === "refused" && !isRetryable(outcome.code))) {
+          return finishPayment(outcome, askedGateways.slice(0, askedGateways.indexOf(gateway)));
+        }
+        const isPendingEarly = outcome.kind === "pending" && deadline.remainingMillis > 2 * REPLY_MARGIN_MILLIS;
+        if (!isTap || isPendingEarly || hasCode(outcome, "unavailable", "no_time_bound")) startAttempt();
+        if (activeCount === 0) finishPayment(outcome, []);
       };
       const startAttempt = () => {
-        const gateway = gateways.shift();
+        const gateway =
+          askedGateways.length < KEPT_GATEWAYS ? this.router.selectGateway(spend, askedGateways) : undefined;
         if (gateway === undefined) return;
-        attemptCount++;
+        askedGateways.push(gateway);
         activeCount++;
-        this.#askGateway(gateway, request, deadline).then(handleOutcome, reject);
+        const sentMillis = performance.now();
+        this.#askGateway(gateway, request, deadline).then(
+          (outcome) => {
+            if (isTap) this.#recordOutcome(gateway, outcome, performance.now() - sentMillis, deadline);
+            handleOutcome(gateway, outcome);
+          },
+          (error) => {
+            result ??= { kind: "pending" };
+            reject(error);
+          },
+        );
       };
-      if (deadline.remainingMillis === 0) return resolve({ kind: "timed_out" });
+      if (deadline.remainingMillis === 0) return finishAtDeadline();
       timers.push(
-        setTimeout(() => resolve({ kind: "timed_out" }), deadline.remainingMillis),
-        setTimeout(startAttempt, this.options.hedgeDelayMillis ?? 100),
+        setTimeout(finishAtDeadline, deadline.remainingMillis),
+        // Twice the last latency suits a local network and distant sites alike, and ends hedging in an overload.
+        setTimeout(startAttempt, Math.max(minHedgeDelayMillis, 2 * this.#lastLatencyMillis)),
       );
       startAttempt();
     }).finally(() => {
-      gateways.length = 0;
       for (const timer of timers) clearTimeout(timer);
     });
   }
 
   /**
-   * Makes one attempt. Successive values of `attemptIndex` select successive gateways. Requires that the terminal has
-   * compared each payment's `paymentId` with the one that it issued, and never submits the payment again.
+   * Makes one attempt. Requires that the terminal has compared each payment's `paymentId` with the one that it issued,
+   * and never submits the payment again.
    */
-  reversePayments(credential: Credential, payments: readonly Payment[], attemptIndex: number) {
-    const gateway = this.#endpoints[attemptIndex % this.#endpoints.length] as Endpoint;
+  reversePayments(gateway: Endpoint, credential: Credential, payments: readonly Payment[]) {
     const requests = payments.map((payment) => ({
       paymentId: payment.signedSpend.spend.paymentId,
       credential,
@@ -231,20 +284,34 @@ export class GatewayClient {
     return this.#callUntilFinal(COMPLETE_SPENDS, { ...payment, spend: payment.signedSpend.spend }, deadline);
   }
 
-  #getGateways(spend: Spend): Endpoint[] {
-    return this.network.getGateways(spend, this.options.acquirer);
+  #recordOutcome(gateway: Endpoint, outcome: PaymentOutcome, latencyMillis: number, deadline: Deadline): void {
+    if (hasCode(outcome, "unavailable", "no_time_bound")) {
+      this.router.recordUnavailable(gateway);
+    } else if (deadline.remainingMillis > 0) {
+      // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times out.
+      this.#lastLatencyMillis = isTimeout(outcome) ? this.#lastLatencyMillis / 2 : latencyMillis;
+    }
+    if (isTimeout(outcome) || hasCode(outcome, "overloaded")) this.#throttle.recordOverload();
+  }
+
+  async #sendPayments(gateway: Endpoint, payments: PaymentRequest[], timeoutMillis: number) {
+    const requests = payments.map((payment) => ({
+      ...payment,
+      timeoutMillis: Math.max(1, timeoutMillis - REPLY_MARGIN_MILLIS),
+    }));
+    if (!this.#throttle.needsAdvice) return this.transport.call(gateway, SUBMIT_PAYMENTS, requests, timeoutMillis);
+    const advised = { requests, followedPercent: this.#throttle.admitPercent };
+    const reply = await this.transport.call(gateway, SUBMIT_PAYMENTS_WITH_ADVICE, advised, timeoutMillis);
+    this.#throttle.recordAdvice(reply.admitPercent);
+    return reply.outcomes;
   }
 
   async #askGateway(gateway: Endpoint, request: PaymentRequest, deadline: Deadline): Promise<PaymentOutcome> {
     try {
       while (deadline.remainingMillis > 0) {
         const timeoutMillis = Math.min(Math.max(1, Math.ceil(deadline.remainingMillis)), MAX_REQUEST_TIMEOUT_MILLIS);
-        const outcomes = await this.transport.call(
-          gateway,
-          SUBMIT_PAYMENTS,
-          [{ ...request, timeoutMillis }],
-          timeoutMillis,
-        );
+        const outcomes = await this.#sendPayments(gateway, [request], timeoutMillis);
+        this.router.recordAnswer(gateway);
         const outcome = getOnlyElement(outcomes);
         if (outcome.kind !== "in_progress") return outcome;
       }
@@ -260,9 +327,10 @@ export class GatewayClient {
     request: NoInfer<Q> & { spend: Spend },
     deadline: Deadline,
   ): Promise<SettlementOutcome> {
-    const gateways = this.#getGateways(request.spend);
-    return retryUntil(`gateway method ${method.id}`, deadline, async (attemptIndex) => {
-      const gateway = gateways[attemptIndex % gateways.length] as Endpoint;
+    const askedGateways: Endpoint[] = [];
+    return retryUntil(`gateway method ${method.id}`, deadline, async () => {
+      const gateway = this.router.selectNextGateway(request.spend, askedGateways);
+      askedGateways.push(gateway);
       const timeoutMillis = Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS);
       const outcome = getOnlyElement(await this.transport.call(gateway, method, [request], timeoutMillis));
       if (outcome.kind === "refused" && isRetryable(outcome.code))

@@ -114,24 +114,17 @@ export class Network implements TrustAnchors {
   }
 
   getOwnerPartition(subject: Partitioned): Endpoint {
-    return this.#partitions[this.#computeIndex(subject, this.#partitions.length)] as Endpoint;
+    return this.#partitions[this.computeRangeIndex(subject, this.#partitions.length)] as Endpoint;
   }
 
-  /** Returns the gateways of `acquirer`, by default the organization of the first group, in order of preference. */
-  getGateways(subject: Partitioned, acquirer?: string): Endpoint[] {
-    const groups = this.getGatewayGroups(acquirer);
-    const members = groups[this.#computeIndex(subject, groups.length)] as Endpoint[];
-    const preferredIndex = this.#computeIndex(subject, groups.length * members.length) % members.length;
-    return [...members.slice(preferredIndex), ...members.slice(0, preferredIndex)];
-  }
-
+  /** Returns the gateway groups of `acquirer`, by default the organization of the first group. */
   getGatewayGroups(acquirer = this.#gatewayGroups[0]?.[0]?.organization): Endpoint[][] {
     const groups = this.#gatewayGroups.filter((members) => members[0]?.organization === acquirer);
     if (groups.length === 0) throw new RangeError(`acquirer=${acquirer} has no gateway group`);
     return groups;
   }
 
-  #computeIndex({ committeeId, owner }: Partitioned, targetCount: number): number {
+  computeRangeIndex({ committeeId, owner }: Partitioned, targetCount: number): number {
     const committeeCount = BigInt(this.committees.length);
     const position = ((BigInt(committeeId) % committeeCount) << 32n) + computeKeyHash(this.networkId, owner);
     return Number((position * BigInt(targetCount)) / (committeeCount << 32n));

@@ -20,9 +20,9 @@ export class Deadline {
   }
 }
 
-/** Exponential from 25 ms to 1 s, with jitter. */
-export function computeBackoffMillis(attemptIndex: number): number {
-  return Math.min(25 * 2 ** attemptIndex, 1_000) * (0.5 + Math.random() / 2);
+/** Exponential from `firstMillis` to `maxMillis`, with jitter. */
+export function computeBackoffMillis(attemptIndex: number, firstMillis = 25, maxMillis = 1_000): number {
+  return Math.min(firstMillis * 2 ** attemptIndex, maxMillis) * (0.5 + Math.random() / 2);
 }
 
 /** Repeats `attempt` while it returns `undefined` or throws a retryable `CallError`. Throws `TIMEOUT` at the deadline. */

@@ -3,9 +3,11 @@ import type { Credential, GatewayClient, SettlementOutcome } from "./gateway.js"
 import type { Payment } from "./objects.js";
 import { isRetryable } from "./refusals.js";
 import { computeBackoffMillis } from "./retry.js";
-import { CallError } from "./transport.js";
+import { CallError, type Endpoint } from "./transport.js";
 
 const MAX_BATCH_SIZE = 128;
+const FIRST_DELAY_MILLIS = 250;
+const MAX_DELAY_MILLIS = 2_000;
 
 function isFinalReversal(outcome: SettlementOutcome | undefined): boolean {
   // An expired API key says nothing about a payment that was sent with an earlier, valid one.
@@ -13,12 +15,21 @@ function isFinalReversal(outcome: SettlementOutcome | undefined): boolean {
   return outcome?.kind === "voided" || outcome?.kind === "refund_due";
 }
 
-/** Repeats each reversal, at one gateway after another, until its outcome is final. */
+function isGatewayFailure(outcome: SettlementOutcome | undefined): boolean {
+  return (
+    outcome === undefined || (outcome.kind === "refused" && ["unavailable", "unauthenticated"].includes(outcome.code))
+  );
+}
+
+/**
+ * Repeats each reversal until its outcome is final. One request is in flight at a time, and a randomized backoff, which
+ * no new reversal resets, keeps thousands of terminals from overloading a network that is recovering.
+ */
 export class ReversalQueue {
   readonly #payments = new Set<Payment>();
+  readonly #unsentPayments = new Set<Payment>();
   #isRunning = false;
   #isStopped = false;
-  #gatewayIndex = Math.floor(Math.random() * 2 ** 16);
   /** The error that stopped the queue, which only a failed store causes. */
   failure: unknown;
 
@@ -34,6 +45,7 @@ export class ReversalQueue {
 
   add(payment: Payment): void {
     this.#payments.add(payment);
+    this.#unsentPayments.add(payment);
     if (this.#isRunning) return;
     this.#isRunning = true;
     this.#drainQueue().catch((error) => {
@@ -46,35 +58,42 @@ export class ReversalQueue {
   }
 
   async #drainQueue(): Promise<void> {
-    for (let failureCount = 0; this.#payments.size > 0 && !this.#isStopped;) {
-      const batch = this.#selectBatch();
-      const outcomes = await this.gateways
-        .reversePayments(this.credential, batch, this.#gatewayIndex)
-        .catch((error) => {
-          if (error instanceof CallError) return [];
-          throw error;
+    const failedGateways: Endpoint[] = [];
+    for (let failureCount = 0; this.#payments.size > 0;) {
+      if (failureCount > 0 || this.#payments.size < MAX_BATCH_SIZE) {
+        await sleep(computeBackoffMillis(failureCount, FIRST_DELAY_MILLIS, MAX_DELAY_MILLIS), undefined, {
+          ref: false,
         });
+      }
+      if (this.#isStopped) return;
+      const batch = this.#selectBatch(failureCount > 0);
+      const gateway = this.gateways.router.selectNextGateway((batch[0] as Payment).signedSpend.spend, failedGateways);
+      const outcomes = await this.gateways.reversePayments(gateway, this.credential, batch).catch((error) => {
+        if (error instanceof CallError) return [];
+        throw error;
+      });
+      if (batch.some((_, index) => isGatewayFailure(outcomes[index]))) failedGateways.push(gateway);
       const reversed = batch.filter((_, index) => isFinalReversal(outcomes[index]));
       if (this.#isStopped) return;
       await this.onReversed(reversed);
       for (const payment of reversed) this.#payments.delete(payment);
-      if (reversed.length > 0) {
-        failureCount = 0;
-      } else {
-        this.#gatewayIndex++;
-        await sleep(computeBackoffMillis(failureCount++), undefined, { ref: false });
-      }
+      failureCount = reversed.length > 0 ? 0 : failureCount + 1;
     }
     this.#isRunning = false;
   }
 
-  /** Moves the oldest payments to the end of the queue, so that reversals that keep failing do not starve others. */
-  #selectBatch(): Payment[] {
-    const batch: Payment[] = [];
+  /**
+   * Returns the oldest payments and moves them to the end of the queue, so that those that keep failing starve no others.
+   * After a failed round, one payment tests whether the rest are worth sending: the newest unsent one, if there is any.
+   */
+  #selectBatch(isAfterFailure: boolean): Payment[] {
+    const batch = isAfterFailure ? [...this.#unsentPayments].slice(-1) : [];
     for (const payment of this.#payments) {
-      if (batch.push(payment) === MAX_BATCH_SIZE) break;
+      if (batch.length === (isAfterFailure ? 1 : MAX_BATCH_SIZE)) break;
+      batch.push(payment);
     }
     for (const payment of batch) {
+      this.#unsentPayments.delete(payment);
       this.#payments.delete(payment);
       this.#payments.add(payment);
     }

@@ -140,9 +140,17 @@ export class Terminal {
     return this.#reversals.size;
   }
 
-  /** Opens the connections before the first tap, and returns the number of gateways that are ready. */
+  /** Finds the nearest gateways and connects to them before the first tap. Returns how many take payments. */
   connect(): Promise<number> {
-    return this.#gateways.connect();
+    return this.#gateways.router.probeAll();
+  }
+
+  /**
+   * Returns false if the next shopper should be asked to tap again, because the gateways are overloaded or silent.
+   * Ask once before each `beginTap`: a tap that is refused there needs no signature, request or reversal.
+   */
+  hasCapacity(): boolean {
+    return this.#hasMemory() && this.#gateways.tryAdmitTap();
   }
 
   /** Returns an invoice that `submit` takes once, and only from this `Terminal` object. */
@@ -167,8 +175,7 @@ export class Terminal {
       ? findMismatch(invoice, intent.signedSpend.spend)
       : "wrong_payment_id";
     if (code !== undefined) return { kind: "refused", code };
-    if (this.#reversals.size + this.#activeTaps.size >= MAX_INTENT_COUNT)
-      return { kind: "refused", code: "overloaded" };
+    if (!this.#hasMemory()) return { kind: "refused", code: "overloaded" };
     const tap = this.#decideTap(invoice, intent, deadline, options);
     this.#activeTaps.add(tap);
     return tap.finally(() => this.#activeTaps.delete(tap));
@@ -204,8 +211,13 @@ export class Terminal {
     this.#isClosed = true;
     await Promise.allSettled(this.#activeTaps);
     this.#reversals.stop();
+    this.#gateways.router.stop();
     this.#gateways.transport.close();
     await this.#store.close();
+  }
+
+  #hasMemory(): boolean {
+    return this.#reversals.size + this.#activeTaps.size < MAX_INTENT_COUNT;
   }
 
   async #decideTap(

@@ -45,7 +45,13 @@ export class CallError extends Error {
 export interface Transport {
   /** Sends one request without retrying it. Rejects with `CallError`. */
   call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, timeoutMillis: number): Promise<R>;
+  /** Closes the connection to `endpoint` unless a call uses it. A later call opens a new one. */
+  closeIdleConnection?(endpoint: Endpoint): void;
   close(): void;
+}
+
+function formatEndpoint({ organization, host, port }: Endpoint): string {
+  return `${organization}@${host}:${port}`;
 }
 
 /** Keeps one TLS connection per endpoint, and opens it on first use. */
@@ -55,7 +61,7 @@ export class TlsTransport implements Transport {
 
   async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, timeoutMillis: number): Promise<R> {
     if (this.#isClosed) throw new CallError("FAILED_PRECONDITION", "the client is closed");
-    const name = `${endpoint.organization}@${endpoint.host}:${endpoint.port}`;
+    const name = formatEndpoint(endpoint);
     let connection = this.#connections.get(name);
     if (connection === undefined || connection.isClosed) {
       connection = new Connection(endpoint, name);
@@ -67,6 +73,11 @@ export class TlsTransport implements Transport {
     } catch (error) {
       throw new CallError("MALFORMED", `the response of ${name} to method ${method.id} is invalid: ${error}`);
     }
+  }
+
+  closeIdleConnection(endpoint: Endpoint): void {
+    const connection = this.#connections.get(formatEndpoint(endpoint));
+    if (connection?.isIdle) connection.close("the connection is idle");
   }
 
   close(): void {
@@ -104,6 +115,10 @@ class Connection {
         this.close(String(error));
       }
     });
+  }
+
+  get isIdle(): boolean {
+    return this.#calls.size === 0;
   }
 
   get isClosed(): boolean {

@@ -32,14 +32,17 @@ export function createDirectory(): string {
 }
 
 export async function waitUntil(condition: () => boolean): Promise<void> {
-  for (const startMillis = performance.now(); !condition(); await sleep(5)) {
-    if (performance.now() - startMillis > 60_000) throw new Error(`timed out waiting until ${condition}`);
+  for (const startSeconds = process.uptime(); !condition(); await sleep(5)) {
+    if (process.uptime() - startSeconds > 60) throw new Error(`timed out waiting until ${condition}`);
   }
 }
 
 export function failCall(): never {
   throw new CallError("UNAVAILABLE", "the mock server is down");
 }
+
+/** The key under which a `MockTransport` handles and records the submissions of an empty list. */
+export const PROBE = -400;
 
 /** Opens no socket. It records each call, and answers with the handler of its method ID. */
 export class MockTransport implements Transport {
@@ -52,8 +55,9 @@ export class MockTransport implements Transport {
   }
 
   async call<Q, R>({ port }: Endpoint, method: Method<Q, R>, request: Q): Promise<R> {
-    this.#calls.push({ methodId: method.id, port, request });
-    const response = await (this.handlers[method.id] ?? failCall)(request as never);
+    const methodId = method.id === 400 && (request as unknown[]).length === 0 ? PROBE : method.id;
+    this.#calls.push({ methodId, port, request });
+    const response = await (this.handlers[methodId] ?? failCall)(request as never);
     return decode(method.response, encode(method.response, response as R));
   }
 

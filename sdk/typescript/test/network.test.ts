@@ -14,10 +14,6 @@ test("routing gives the results of the documented example", () => {
     ...NETWORK_FILE,
     committees: [0, 1].flatMap((id) => ANCHORS.committees.map((committee) => ({ ...committee, id }))),
     ledger_partitions: [0, 1, 2, 3, 4].map((port) => ({ primary: formatEndpoint(port) })),
-    gateway_groups: [
-      [0, 1, 2],
-      [10, 11, 12],
-    ].map((ports) => ({ members: ports.map(formatEndpoint) })),
   });
   const owner = decodeVector(keyCodec, "owner_key");
 
@@ -25,10 +21,7 @@ test("routing gives the results of the documented example", () => {
     [0, 1, 2].map((committeeId) => network.getOwnerPartition({ committeeId, owner }).port),
     [1, 3, 1],
   );
-  assert.deepEqual(
-    network.getGateways({ committeeId: 1, owner }).map(({ port }) => port),
-    [11, 12, 10],
-  );
+  assert.equal(network.computeRangeIndex({ committeeId: 1, owner }, 3), 2);
   assert.equal(network.getAccountPartition(owner).port, 2);
 });
 

@@ -7,10 +7,11 @@ import { type Invoice, type Payment, paymentCodec } from "../src/objects.js";
 import { CorruptStoreError } from "../src/store.js";
 import { Terminal } from "../src/terminal.js";
 import { CallError } from "../src/transport.js";
-import { createDirectory, failCall, MockTransport, NETWORK, waitUntil } from "./fixtures.js";
+import { createDirectory, failCall, MockTransport, NETWORK, PROBE, waitUntil } from "./fixtures.js";
 import { ANCHORS, decodeVector } from "./vectors.js";
 
-const [SUBMIT, REVERSE] = [400, 405];
+const [SUBMIT, REVERSE, SUBMIT_WITH_ADVICE] = [400, 405, 430];
+const OVERLOADED = { kind: "refused", code: "overloaded" };
 const API_KEY = `so1_${ANCHORS.ledgerKey}_7_${"00".repeat(32)}`;
 const ACCEPTED = { kind: "accepted", certificate: undefined };
 const VOIDED = { kind: "voided", paidAmount: 0n, refundedAmount: 0n, owedAmount: 0n };
@@ -46,6 +47,15 @@ async function openTerminal(
   context.after(() => terminal.close());
   const invoice = terminal.beginTap(280n);
   return { terminal, transport, directory, invoice, payment: createPayment(invoice) };
+}
+
+function submitTap(terminal: Terminal, options = LONG_TIMEOUT) {
+  const invoice = terminal.beginTap(280n);
+  return terminal.submit(invoice, createPayment(invoice), options);
+}
+
+function countAdmittedOfThousand(terminal: Terminal): number {
+  return Array.from({ length: 1_000 }).filter(() => terminal.hasCapacity()).length;
 }
 
 /** Returns what a restart would find if the process were killed now. */
@@ -112,9 +122,9 @@ for (const [name, answers, hedgeDelayMillis, gatewayCount] of [
   ["is silent", [() => new Promise(() => {})], 1, 2],
   ["is down", [failCall], 60_000, 2],
   [
-    "and the second one refuse with retryable codes",
+    "and the second one are unavailable",
     [
-      { kind: "refused", code: "overloaded" },
+      { kind: "refused", code: "unavailable" },
       { kind: "refused", code: "no_time_bound" },
     ],
     60_000,
@@ -135,6 +145,107 @@ for (const [name, answers, hedgeDelayMillis, gatewayCount] of [
     assert.equal(terminal.pendingReversalCount, 0);
   });
 }
+
+test("a refusal for overload is not repeated, and advice then throttles taps until it is lifted", async (context) => {
+  let nowMillis = 0;
+  context.mock.method(performance, "now", () => nowMillis);
+  let admitPercent = 20;
+  const followedPercents: number[] = [];
+  const { terminal, transport } = await openTerminal(context, {
+    [SUBMIT]: () => [OVERLOADED],
+    [SUBMIT_WITH_ADVICE]: ({ requests, followedPercent }: { requests: unknown[]; followedPercent: number }) => {
+      followedPercents.push(followedPercent);
+      return { outcomes: requests.map(() => ACCEPTED), admitPercent };
+    },
+  });
+  assert.deepEqual(await submitTap(terminal), OVERLOADED);
+  assert.equal(transport.getCalls(SUBMIT).length, 1);
+  assert.equal(countAdmittedOfThousand(terminal), 1_000);
+
+  assert.deepEqual(await submitTap(terminal), ACCEPTED);
+  nowMillis += 1_500;
+  admitPercent = 100;
+  assert.ok(Math.abs(countAdmittedOfThousand(terminal) - 200) < 100);
+  await sleep(0);
+  assert.deepEqual(followedPercents, [100, 20]);
+  assert.equal(countAdmittedOfThousand(terminal), 1_000);
+});
+
+test("paused gateways get one hedge per tap, and the terminal has no capacity until they resume", async (context) => {
+  const resumeCallbacks: ((outcomes: []) => void)[] = [];
+  const handlers = {
+    [SUBMIT]: () => new Promise(() => {}),
+    [PROBE]: () => new Promise((resolve) => resumeCallbacks.push(resolve)),
+  };
+  const { terminal, transport } = await openTerminal(context, handlers, createDirectory(), 1);
+  // With a stopped clock, a slow log write does not use up the timeout.
+  const nowMillis = performance.now();
+  context.mock.method(performance, "now", () => nowMillis);
+  for (const expectedCallCount of [2, 4]) {
+    assert.ok(terminal.hasCapacity());
+    assert.deepEqual(await submitTap(terminal, { timeoutMillis: 200 }), { kind: "timed_out" });
+    assert.equal(transport.getCalls(SUBMIT).length, expectedCallCount);
+  }
+  assert.ok(!terminal.hasCapacity());
+  assert.equal(resumeCallbacks.length, 3);
+
+  for (const resumeGateway of resumeCallbacks) resumeGateway([]);
+  await waitUntil(() => terminal.hasCapacity());
+});
+
+test("a gateway at which every payment times out neither ends hedging nor throttles taps", async (context) => {
+  let nowMillis = 0;
+  context.mock.method(performance, "now", () => nowMillis);
+  const replies: (() => unknown)[] = [];
+  const { terminal } = await openTerminal(
+    context,
+    {
+      [SUBMIT]: () => [OVERLOADED],
+      [SUBMIT_WITH_ADVICE]: () => replies.shift()?.(),
+    },
+    createDirectory(),
+    1,
+  );
+
+  await submitTap(terminal);
+  for (let tapIndex = 0; tapIndex < 2; tapIndex++) {
+    const tap = submitTap(terminal, { timeoutMillis: 3_000 });
+    const timeOutAfterHedge = async () => {
+      await tap;
+      nowMillis += 2_990;
+      return { outcomes: [{ kind: "timed_out" }], admitPercent: 5 };
+    };
+    replies.push(timeOutAfterHedge, () => ({ outcomes: [ACCEPTED], admitPercent: 100 }));
+    assert.deepEqual(await tap, ACCEPTED);
+    await sleep(0);
+    assert.equal(countAdmittedOfThousand(terminal), 1_000);
+  }
+});
+
+test("new failed taps neither reset the reversals' backoff nor wait for reversals that keep failing", async (context) => {
+  let acceptedNonce = "";
+  const { terminal, transport, invoice, payment } = await openTerminal(context, {
+    [SUBMIT]: () => [{ kind: "refused", code: "conflict" }],
+    [REVERSE]: (requests: Invoice[]) =>
+      requests.map(({ paymentId }) => (paymentId.nonce === acceptedNonce ? VOIDED : OVERLOADED)),
+  });
+  const startMillis = performance.now();
+  while (transport.getCalls(REVERSE).length < 3) await Promise.all([submitTap(terminal), sleep(20)]);
+  assert.ok(performance.now() - startMillis > 800);
+  assert.deepEqual(
+    transport
+      .getCalls(REVERSE)
+      .slice(1, 3)
+      .map(({ request }) => (request as unknown[]).length),
+    [1, 1],
+  );
+
+  acceptedNonce = invoice.paymentId.nonce;
+  await terminal.submit(invoice, payment, LONG_TIMEOUT);
+  const [pendingCount, callCount] = [terminal.pendingReversalCount, transport.getCalls(REVERSE).length];
+  await waitUntil(() => terminal.pendingReversalCount < pendingCount);
+  assert.ok(transport.getCalls(REVERSE).length <= callCount + 2);
+});
 
 test("a payment that differs from its invoice is not sent", async (context) => {
   const { terminal, transport, payment } = await openTerminal(context, {});

@@ -29,6 +29,9 @@ public final class FirstPayment {
                 Terminal terminal = Terminal.open(network, Path.of(arguments[3]), credential)) {
             terminal.connect();
 
+            if (!terminal.hasCapacity()) {
+                throw new IOException("the gateways are overloaded or unreachable; tap again");
+            }
             Tap tap = terminal.beginTap(280);
             Payment payment = wallet.pay(tap.getInvoice());
             // A gate waits 300 ms. The first tap of a new JVM needs longer.

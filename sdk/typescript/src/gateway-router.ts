@@ -1,0 +1,206 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Network, Partitioned } from "./network.js";
+import { computeBackoffMillis } from "./retry.js";
+import { CallError, type Endpoint } from "./transport.js";
+
+export const KEPT_GATEWAYS = 3;
+/** Gateways whose round trips differ by less are equally near. */
+const ROUND_TRIP_TOLERANCE_MILLIS = 5;
+/** The first sample includes the handshake, and any may include a queue. */
+const ROUND_TRIP_SAMPLES = 5;
+const FIRST_PROBE_DELAY_MILLIS = 250;
+const MAX_PROBE_DELAY_MILLIS = 4_000;
+const MAX_URGENT_PROBE_DELAY_MILLIS = 1_000;
+/** A client that sends nothing for this long stops probing, and forgets which gateways have failed. */
+const IDLE_MILLIS = 60_000;
+/** A degraded gateway answers, but is warming up or has just refused a payment as unavailable. */
+const STATE_COSTS = { ready: 0, degraded: 4, down: 8 };
+
+type Link = {
+  endpoint: Endpoint;
+  group: Endpoint[];
+  state: keyof typeof STATE_COSTS;
+  /** The shortest one so far. */
+  roundTripMillis: number;
+  sampleCount: number;
+  lastAnswerMillis: number;
+  isRecovering: boolean;
+};
+
+export type GatewayConnections = {
+  /** Rejects with `CallError` unless the gateway is ready. */
+  sendProbe(gateway: Endpoint): Promise<unknown>;
+  closeIdleConnection(gateway: Endpoint): void;
+};
+
+/**
+ * Chooses a client's gateways. It keeps three near ones, and uses the others only while those fail. Gateways that are
+ * equally near divide the key space, so that each one's batches go to few shards.
+ */
+export class GatewayRouter {
+  readonly #links: Link[];
+  /** Spreads clients evenly where more than `KEPT_GATEWAYS` are near. */
+  readonly #selectionOffset = Math.random();
+  #preferredLinks: Link[] = [];
+  #otherLinks: Link[] = [];
+  #lastUseMillis = performance.now();
+  #isProbingAll = false;
+  #isStopped = false;
+
+  constructor(
+    readonly network: Network,
+    acquirer: string | undefined,
+    readonly connections: GatewayConnections,
+  ) {
+    this.#links = network.getGatewayGroups(acquirer).flatMap((group) =>
+      group.map((endpoint) => ({
+        endpoint,
+        group,
+        state: "ready",
+        roundTripMillis: Number.MAX_VALUE,
+        sampleCount: 0,
+        lastAnswerMillis: Number.NEGATIVE_INFINITY,
+        isRecovering: false,
+      })),
+    );
+    this.#orderLinks();
+  }
+
+  /** Returns the best gateway that is not in `excluded`. */
+  selectGateway(subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
+    this.#lastUseMillis = performance.now();
+    const preferred = this.#preferredLinks;
+    const links = [
+      ...rotateLeft(preferred, this.network.computeRangeIndex(subject, preferred.length)),
+      ...this.#otherLinks,
+    ];
+    // Within one state, an open connection counts most, and then a group of which no member has failed.
+    return links
+      .map(({ endpoint, group, state }, index) => ({
+        endpoint,
+        cost:
+          STATE_COSTS[state] +
+          (index < KEPT_GATEWAYS ? 0 : 2) +
+          Number(excluded.some((other) => group.includes(other))),
+      }))
+      .sort((first, second) => first.cost - second.cost)
+      .find(({ endpoint }) => !excluded.includes(endpoint))?.endpoint;
+  }
+
+  /** Returns the best gateway that is not in `failed`. Once all have failed, it empties `failed` and starts over. */
+  selectNextGateway(subject: Partitioned, failed: Endpoint[]): Endpoint {
+    if (this.#links.every(({ endpoint }) => failed.includes(endpoint))) failed.length = 0;
+    return this.selectGateway(subject, failed) as Endpoint;
+  }
+
+  hasUsableGateway(): boolean {
+    this.#lastUseMillis = performance.now();
+    return !this.#areAllDown();
+  }
+
+  /** Measures the distance of every gateway, and returns how many take payments. */
+  async probeAll(): Promise<number> {
+    this.#lastUseMillis = performance.now();
+    this.#isProbingAll = true;
+    await Promise.all(
+      this.#links.map(async (link) => {
+        await this.#probeGateway(link);
+        void this.#probeUntilReady(link, true);
+      }),
+    );
+    this.#isProbingAll = false;
+    this.#selectNearest();
+    return this.#links.filter(({ state }) => state !== "down").length;
+  }
+
+  recordAnswer(gateway: Endpoint): void {
+    this.#getLink(gateway).lastAnswerMillis = performance.now();
+  }
+
+  recordUnavailable(gateway: Endpoint): void {
+    const link = this.#getLink(gateway);
+    if (link.state === "ready") link.state = "degraded";
+    void this.#probeUntilReady(link, true);
+  }
+
+  /** One late payment must not move all traffic away from a gateway that has answered others since `sinceMillis`. */
+  recordSilence(gateway: Endpoint, sinceMillis: number): void {
+    const link = this.#getLink(gateway);
+    if (link.lastAnswerMillis >= sinceMillis) return;
+    link.state = "down";
+    // The probe waits in the socket, so a paused gateway answers it as soon as it resumes.
+    void this.#probeUntilReady(link, false);
+  }
+
+  stop(): void {
+    this.#isStopped = true;
+  }
+
+  async #probeUntilReady(link: Link, delaysFirstProbe: boolean): Promise<void> {
+    if (link.isRecovering) return;
+    link.isRecovering = true;
+    for (let attemptIndex = 0; link.state !== "ready"; attemptIndex++) {
+      if (delaysFirstProbe || attemptIndex > 0) {
+        const maxMillis = this.#areAllDown() ? MAX_URGENT_PROBE_DELAY_MILLIS : MAX_PROBE_DELAY_MILLIS;
+        await sleep(computeBackoffMillis(attemptIndex, FIRST_PROBE_DELAY_MILLIS, maxMillis), undefined, { ref: false });
+      }
+      if (this.#isStopped) return;
+      if (performance.now() - this.#lastUseMillis >= IDLE_MILLIS) link.state = "ready";
+      else await this.#probeGateway(link);
+    }
+    link.isRecovering = false;
+  }
+
+  async #probeGateway(link: Link): Promise<void> {
+    try {
+      do {
+        const startMillis = performance.now();
+        await this.connections.sendProbe(link.endpoint);
+        link.state = "ready";
+        link.lastAnswerMillis = performance.now();
+        link.roundTripMillis = Math.min(link.roundTripMillis, link.lastAnswerMillis - startMillis);
+      } while (++link.sampleCount < ROUND_TRIP_SAMPLES && link.roundTripMillis > ROUND_TRIP_TOLERANCE_MILLIS);
+    } catch (error) {
+      link.state = error instanceof CallError && error.code === "OVERLOADED" ? "degraded" : "down";
+      return;
+    }
+    this.#selectNearest();
+  }
+
+  /** Applies new round trips. Once all are known, it disconnects from the other gateways unless a kept one has failed. */
+  #selectNearest(): void {
+    this.#orderLinks();
+    const links = [...this.#preferredLinks, ...this.#otherLinks];
+    if (!this.#isProbingAll && links.slice(0, KEPT_GATEWAYS).every(({ state }) => state === "ready")) {
+      for (const { endpoint } of links.slice(KEPT_GATEWAYS)) this.connections.closeIdleConnection(endpoint);
+    }
+  }
+
+  /** A gateway that has not been measured counts as near. */
+  #orderLinks(): void {
+    const nearestMillis = Math.min(...this.#links.map((link) => link.roundTripMillis));
+    const near = this.#links.filter(
+      (link) => link.sampleCount === 0 || link.roundTripMillis - nearestMillis <= ROUND_TRIP_TOLERANCE_MILLIS,
+    );
+    const length = Math.min(KEPT_GATEWAYS, near.length);
+    this.#preferredLinks = Array.from(
+      { length },
+      (_, index) => near[Math.floor(((index + this.#selectionOffset) * near.length) / length)] as Link,
+    );
+    this.#otherLinks = rotateLeft(this.#links, Math.floor(this.#selectionOffset * this.#links.length))
+      .filter((link) => !this.#preferredLinks.includes(link))
+      .sort((first, second) => first.roundTripMillis - second.roundTripMillis);
+  }
+
+  #areAllDown(): boolean {
+    return this.#links.every(({ state }) => state === "down");
+  }
+
+  #getLink(gateway: Endpoint): Link {
+    return this.#links.find(({ endpoint }) => endpoint === gateway) as Link;
+  }
+}
+
+function rotateLeft<T>(elements: readonly T[], firstIndex: number): T[] {
+  return [...elements.slice(firstIndex), ...elements.slice(0, firstIndex)];
+}

@@ -1,0 +1,62 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { GatewayRouter } from "../src/gateway-router.js";
+import { Network } from "../src/network.js";
+import { CallError, type ErrorCode } from "../src/transport.js";
+import { NETWORK_FILE, waitUntil } from "./fixtures.js";
+
+/** The gateway with port p is in site p mod 3, and site 1 is 20 ms nearer than the others. The clock is virtual. */
+async function connectToThreeSites(context: TestContext, groupCount: number) {
+  let nowMillis = 0;
+  context.mock.method(performance, "now", () => nowMillis);
+  const gateway_groups = Array.from({ length: groupCount }, (_, group) => ({
+    members: [0, 1, 2].map((site) => `test@127.0.0.1:${3 * group + site}`),
+  }));
+  const openPorts = new Set<number>();
+  const errorsByPort = new Map<number, ErrorCode>();
+  const router = new GatewayRouter(new Network({ ...NETWORK_FILE, gateway_groups }), undefined, {
+    async sendProbe({ port }) {
+      openPorts.add(port);
+      const code = errorsByPort.get(port);
+      if (code !== undefined) throw new CallError(code, "the mock gateway is not ready");
+      if (port % 3 === 1) return;
+      await yieldToEventLoop();
+      nowMillis += 20;
+    },
+    closeIdleConnection: ({ port }) => openPorts.delete(port),
+  });
+  context.after(() => router.stop());
+  assert.equal(await router.probeAll(), 3 * groupCount);
+  return { router, openPorts, errorsByPort };
+}
+
+function getSelectedPorts(router: GatewayRouter): Set<number> {
+  const owners = Array.from({ length: 64 }, (_, index) => index.toString(16).padStart(64, "0"));
+  return new Set(owners.map((owner) => router.selectNextGateway({ committeeId: 0, owner }, []).port));
+}
+
+test("of 24 gateways, three near ones divide the wallets and stay connected", async (context) => {
+  const { router, openPorts } = await connectToThreeSites(context, 8);
+  assert.deepEqual(
+    [...openPorts].map((port) => port % 3),
+    [1, 1, 1],
+  );
+  assert.deepEqual(getSelectedPorts(router), openPorts);
+});
+
+test("another site takes the traffic until the near gateway is back and warm", async (context) => {
+  const { router, errorsByPort } = await connectToThreeSites(context, 1);
+  assert.deepEqual(getSelectedPorts(router), new Set([1]));
+
+  for (const [code, usableCount] of [
+    ["UNAVAILABLE", 2],
+    ["OVERLOADED", 3],
+  ] as const) {
+    errorsByPort.set(1, code);
+    assert.equal(await router.probeAll(), usableCount);
+    assert.ok(!getSelectedPorts(router).has(1));
+  }
+  errorsByPort.clear();
+  await waitUntil(() => getSelectedPorts(router).has(1));
+});
