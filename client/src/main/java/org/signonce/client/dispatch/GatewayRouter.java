@@ -37,6 +37,7 @@ public final class GatewayRouter {
 
     private int preferredCount;
     private long lastUseMillis;
+    private boolean isProbingAll;
 
     /** Uses only the gateways of the organization {@code acquirer}, or all gateways if it is null. */
     public GatewayRouter(Environment environment, NetworkDirectory directory, @Nullable String acquirer) {
@@ -101,11 +102,14 @@ public final class GatewayRouter {
     /** Measures the distance of every gateway, and reports how many take payments. */
     public void probeAll(Consumer<Integer> callback) {
         lastUseMillis = environment.getMonotonicMillis();
+        isProbingAll = true;
         List<Boolean> results = new ArrayList<>();
         links.values()
                 .forEach(link -> link.probeGateway(() -> {
                     results.add(link.getState() != GatewayLink.State.DOWN);
                     if (results.size() == links.size()) {
+                        isProbingAll = false;
+                        selectNearest();
                         callback.accept(Collections.frequency(results, true));
                     }
                 }));
@@ -128,10 +132,13 @@ public final class GatewayRouter {
         return environment.getMonotonicMillis() - lastUseMillis >= IDLE_MILLIS;
     }
 
-    /** Applies new round trips, and disconnects from the other gateways unless a kept one has failed. */
+    /** Applies new round trips. Once all are known, it disconnects from the other gateways unless a kept one has failed. */
     void selectNearest() {
         orderLinks();
-        if (orderedLinks.stream().limit(KEPT_GATEWAYS).allMatch(link -> link.getState() == GatewayLink.State.READY)) {
+        if (!isProbingAll
+                && orderedLinks.stream()
+                        .limit(KEPT_GATEWAYS)
+                        .allMatch(link -> link.getState() == GatewayLink.State.READY)) {
             orderedLinks.stream()
                     .skip(KEPT_GATEWAYS)
                     .forEach(link -> environment.getNetwork().closeIdleConnection(link.endpoint));
