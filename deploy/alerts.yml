@@ -47,6 +47,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "1% of the payments at {{ $labels.instance }} exceed 200 ms.", runbook: "Payments are slow or refused"}
+      - alert: TerminalsThrottled
+        expr: avg_over_time(signonce_gateway_admit_percent[1m]) < 95
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} advises terminals to refuse taps.", runbook: "Payments are slow or refused"}
       - alert: OutboxWithoutPeer
         expr: signonce_gateway_outbox_reachable_peers == 0
         for: 30s

@@ -19,6 +19,8 @@ paths:
       operationId: submitPayment
       summary: Submit a payment
       description: Release the goods only after a 200. Reverse every payment that did not get one in time.
+      parameters:
+        - $ref: "#/components/parameters/AdmitPercent"
       requestBody:
         required: true
         content:
@@ -27,6 +29,8 @@ paths:
       responses:
         "200":
           description: Accepted. The certificate is durable and will be settled.
+          headers:
+            Signonce-Admit-Percent: {$ref: "#/components/headers/AdmitPercent"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Payment"}
@@ -56,6 +60,8 @@ paths:
       operationId: submitPaymentBatch
       summary: Submit up to 256 independent payments
       description: The response waits for the slowest payment. An item fails alone, so a 200 accepts only the results with a `payment`.
+      parameters:
+        - $ref: "#/components/parameters/AdmitPercent"
       requestBody:
         required: true
         content:
@@ -69,6 +75,8 @@ paths:
       responses:
         "200":
           description: One result per payment, in the order of the request.
+          headers:
+            Signonce-Admit-Percent: {$ref: "#/components/headers/AdmitPercent"}
           content:
             application/json:
               schema:
@@ -240,9 +248,23 @@ components:
     apiKey: {type: http, scheme: bearer, description: A key from `signonce merchant api-key`.}
   parameters:
     Id: {name: id, in: path, required: true, description: The payment's `id`., schema: {type: string}}
+    AdmitPercent:
+      name: Signonce-Admit-Percent
+      in: header
+      description: The share of its taps that the terminal takes now.
+      schema: {type: integer, minimum: 1, maximum: 100}
+  headers:
+    AdmitPercent:
+      description: Answers a submission in an overload, with the share of its taps that the terminal should take for 2 s.
+      schema: {type: integer, minimum: 1, maximum: 99}
   responses:
     Error:
-      description: An error, with a status of 400 or above.
+      description: An error, with a status of 400 or above. After a 503, the connection's next request waits for 100 ms.
+      headers:
+        Signonce-Admit-Percent: {$ref: "#/components/headers/AdmitPercent"}
+        Retry-After:
+          description: The seconds to wait before a retry. It accompanies `Signonce-Admit-Percent` at a status of 500 or above.
+          schema: {type: integer}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
