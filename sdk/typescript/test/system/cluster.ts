@@ -31,14 +31,16 @@ const issuerKey = new SigningKey(
   readFileSync(join(clusterDirectory, "organizations/ledger/issuer.key"), "utf8").trim(),
 );
 
-/** Passes each call to `intercept`, which may make it by calling `forward`. */
+/** Passes each call but a probe to `intercept`, which may make it by calling `forward`. */
 class InterceptingTransport extends TlsTransport {
   constructor(readonly intercept: <R>(methodId: number, forward: () => Promise<R>) => Promise<R>) {
     super();
   }
 
   override call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
-    return this.intercept(method.id, () => super.call(endpoint, method, request, timeoutMillis));
+    const forward = () => super.call(endpoint, method, request, timeoutMillis);
+    const isProbe = method.id === SUBMIT_PAYMENTS && (request as unknown[]).length === 0;
+    return isProbe ? forward() : this.intercept(method.id, forward);
   }
 }
 
