@@ -4,13 +4,15 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.Hash;
 
 /**
  * The ranges of recently reported spends, with the encoded bundles that hold their votes. Each source has its own
- * generations of entries, which leave whole: never before the least retention, and then only once that source has used
+ * generations of entries, which leave oldest first: never before the least retention, and then only once that source has used
  * half of its share or the longest retention has passed. So no source can evict another's entries.
  */
 final class VoteIndex {
@@ -40,7 +42,10 @@ final class VoteIndex {
         final ReportSource source;
         final IntervalForest ranges;
         final long firstTick;
-        final List<Bundle> bundles = new ArrayList<>();
+        /** The first {@code releasedCount} are null. */
+        final List<@Nullable Bundle> bundles = new ArrayList<>();
+
+        int releasedCount;
         long lastTick;
         long byteCount;
         boolean closed;
@@ -49,6 +54,21 @@ final class VoteIndex {
             this.source = source;
             this.ranges = ranges;
             this.firstTick = firstTick;
+        }
+
+        /**
+         * Releases bundles until the source uses at most half of its share, and returns whether that sufficed. Dropping only
+         * whole generations would make the heap swing by a third.
+         */
+        boolean releaseExcessBundles() {
+            while (source.indexedBytes > source.maxIndexedBytes / 2) {
+                if (releasedCount == bundles.size()) {
+                    return false;
+                }
+                Bundle bundle = Objects.requireNonNull(bundles.set(releasedCount++, null));
+                charge(-(bundle.encoded().length + BUNDLE_OVERHEAD_BYTES));
+            }
+            return true;
         }
 
         void charge(long addedBytes) {
@@ -67,8 +87,8 @@ final class VoteIndex {
     void add(Bundle bundle, int spendIndex, Spend spend, long voterMask) {
         Generation generation = getOpenGeneration(bundle.source());
         generation.lastTick = currentTick;
-        List<Bundle> bundles = generation.bundles;
-        if (bundles.isEmpty() || !bundles.getLast().equals(bundle)) {
+        List<@Nullable Bundle> bundles = generation.bundles;
+        if (bundles.isEmpty() || !bundle.equals(bundles.getLast())) {
             bundles.add(bundle);
             generation.charge(bundle.encoded().length + BUNDLE_OVERHEAD_BYTES);
         }
@@ -89,10 +109,11 @@ final class VoteIndex {
             for (Generation generation : generations) {
                 IntervalForest ranges = generation.ranges;
                 ranges.forEachOverlap(key, input.offset(), input.end(), node -> {
-                    if ((ranges.get(node, VOTERS) & voterMask) != 0) {
-                        long location = ranges.get(node, LOCATION);
+                    long location = ranges.get(node, LOCATION);
+                    Bundle bundle = generation.bundles.get((int) (location >>> 32));
+                    if (bundle != null && (ranges.get(node, VOTERS) & voterMask) != 0) {
                         matches.add(new Match(
-                                generation.bundles.get((int) (location >>> 32)),
+                                bundle,
                                 (int) location,
                                 ranges.get(node, FINGERPRINT) == computeFingerprint(spend.id()),
                                 ranges.get(node, VOTERS)));
@@ -112,8 +133,7 @@ final class VoteIndex {
             generation.closed |= generation.byteCount >= source.maxIndexedBytes / GENERATIONS_PER_SHARE
                     || currentTick - generation.firstTick >= maxAgeTicks / GENERATIONS_PER_LIFETIME;
             long ageTicks = currentTick - generation.lastTick - 1;
-            if (ageTicks >= TICKS_PER_RETENTION
-                    && (ageTicks >= maxAgeTicks || source.indexedBytes > source.maxIndexedBytes / 2)) {
+            if (ageTicks >= TICKS_PER_RETENTION && (ageTicks >= maxAgeTicks || !generation.releaseExcessBundles())) {
                 source.indexedBytes -= generation.byteCount;
                 iterator.remove();
             }
