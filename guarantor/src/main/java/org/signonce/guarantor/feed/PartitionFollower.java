@@ -95,6 +95,9 @@ final class PartitionFollower {
         if (primary.isSealed()) {
             return;
         }
+        if (hasCommittees()) {
+            primary.rememberWrittenSpends();
+        }
         long nowMillis = environment.getMonotonicMillis();
         if (nowMillis - pollMillis >= MIN_OUTAGE_MILLIS) {
             catchUpDeadlineMillis = nowMillis + MAX_CATCH_UP_MILLIS;

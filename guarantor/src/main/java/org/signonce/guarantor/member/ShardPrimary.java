@@ -82,6 +82,7 @@ public final class ShardPrimary {
     private long nextSequence;
     private long voteCount;
     private boolean probeScheduled;
+    private boolean remembersSpends;
 
     ShardPrimary(
             Environment environment,
@@ -125,7 +126,9 @@ public final class ShardPrimary {
     /** Also makes {@code refusingRecords} durable, which get no vote and may be single ranges of their spends. */
     public void write(
             List<SpendRecord> spends, Collection<SpendRecord> refusingRecords, Consumer<WriteResult> callback) {
-        spends.forEach(spend -> writtenSpendIds.add(spend.spendId()));
+        if (remembersSpends) {
+            spends.forEach(spend -> writtenSpendIds.add(spend.spendId()));
+        }
         List<SpendRecord> records = refusingRecords.isEmpty()
                 ? spends
                 : Stream.concat(spends.stream(), refusingRecords.stream()).toList();
@@ -133,6 +136,11 @@ public final class ShardPrimary {
             voteCount += result == WriteResult.DURABLE ? spends.size() : 0;
             callback.accept(result);
         }));
+    }
+
+    /** Enables {@link #hasRecentlyWritten}, which costs a cache miss for each vote and up to 8 MiB. */
+    public void rememberWrittenSpends() {
+        remembersSpends = true;
     }
 
     /**
