@@ -39,21 +39,14 @@ public final class FailoverBenchmark {
                             .toList(),
                     0));
             operator.stopNode("n0");
-            // On separate machines, no collector would have to reclaim the failed node's table.
-            System.gc();
             operator.getShards().parallelStream()
                     .filter(shard -> shard.getNodeIds().contains("n0"))
                     .forEach(shard -> System.out.printf(
                             "failover: pause %d ms%n",
                             operator.reconfigure(ReconfigurationPlan.createFailover(shard, SURVIVORS))
                                     .pauseMillis()));
-            System.gc();
-            long heapBytes =
-                    Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
             System.out.printf(
-                    "each survivor: %.0f locks, %d MiB of heap%n",
-                    operator.sumMetric("signonce_guarantor_locks") / SURVIVORS.size(),
-                    (heapBytes / SURVIVORS.size()) >> 20);
+                    "each survivor: %.0f locks%n", operator.sumMetric("signonce_guarantor_locks") / SURVIVORS.size());
             long startNanos = System.nanoTime();
             operator.startNode("n0");
             System.out.printf("restart: %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
