@@ -128,7 +128,12 @@ class GatewayRestartTest {
 
         for (int index = 0; index < 2; index++) {
             assertThat(submit(index, signPayment(), 0).isAccepted()).isFalse();
-            assertThat(submitUntilDecided(index, signPayment(), 2).refusal()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
+            // Without the ledger, insufficient_votes is pending. A gateway that lacked the conviction would ask for
+            // votes and fail.
+            int gatewayIndex = index;
+            waitUntil(
+                    "the gateway knows the conviction",
+                    () -> submit(gatewayIndex, signPayment(), 2).equals(PaymentOutcome.PENDING));
         }
         cluster.startNode(guarantors.get(3));
         assertThat(submitUntilDecided(1, signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
