@@ -178,7 +178,7 @@ paths:
     get:
       operationId: getSettlementStatus
       summary: Read the merchant's account and the ledger's progress
-      description: Needs the merchant's key.
+      description: Needs the merchant's key. On a private network, an account of another acquirer or of none gets `reversal_key_unregistered`.
       responses:
         "200":
           description: The status.

@@ -62,8 +62,8 @@ export class Cluster {
     this.nodes = (await this.requireCommand("cluster", "status")).nodes;
     this.sdk = await this.importSdk("index");
     this.network = await this.sdk.Network.load(this.networkFile);
-    this.ledger = new this.sdk.Ledger(this.network, { timeoutMillis: 90_000 });
     this.issuerKey = this.readKey(join(this.directory, "organizations/ledger/issuer.key"));
+    this.ledger = new this.sdk.Ledger(this.network, { timeoutMillis: 90_000, readerKey: this.issuerKey });
     this.reversalKeyFile = join(this.directory, "organizations/acquirer/signing.key");
   }
 

@@ -28,6 +28,7 @@ const GET_OFFSETS = {
   id: 102,
   request: struct({ partitionKey: varint, items: list(hashCodec, MAX_QUERY_LOCKS) }),
   response: list(varint),
+  listLockIds: ({ items }: { items: readonly Hex[] }) => items,
 };
 const GET_RECORDS = {
   id: 103,
@@ -38,6 +39,7 @@ const GET_RECORDS = {
       hasMore: bool,
     }),
   ),
+  listLockIds: ({ items }: { items: readonly Input[] }) => [...new Set(items.map(({ lockId }) => lockId))],
 };
 
 /** Asks guarantors read-only questions. Their answers are not signed, and prove nothing. */

@@ -8,6 +8,7 @@ export {
   type LedgerOutcome,
   type LockStatus,
   type Operation,
+  type ReaderOptions,
   type SignedOperation,
   type SpendDetails,
   signOperation,

@@ -19,6 +19,7 @@ import {
   varint,
 } from "./codec.js";
 import { computeHash, hashCodec, keyCodec, type SigningKey, signatureCodec, verifySignature } from "./crypto.js";
+import { KeyProofTransport } from "./key-proof.js";
 import type { Network } from "./network.js";
 import {
   amountCodec,
@@ -259,15 +260,21 @@ export type LedgerOptions = {
   transport?: Transport;
 };
 
+export type ReaderOptions = {
+  /** Decides what a private network lets this client read. Without it, only public data. */
+  readerKey?: SigningKey;
+};
+
 /** Every method is idempotent, and is retried with the same bytes until its timeout. */
 export class Ledger {
   readonly #network: Network;
   readonly #transport: Transport;
   readonly #timeoutMillis: number;
 
-  constructor(network: Network, options: LedgerOptions = {}) {
+  constructor(network: Network, options: LedgerOptions & ReaderOptions = {}) {
     this.#network = network;
-    this.#transport = options.transport ?? new TlsTransport();
+    const { readerKey, transport = new TlsTransport() } = options;
+    this.#transport = readerKey ? new KeyProofTransport(transport, network.networkId, readerKey) : transport;
     this.#timeoutMillis = options.timeoutMillis ?? 30_000;
   }
 

@@ -1,5 +1,5 @@
 import { connect, type TLSSocket } from "node:tls";
-import { type Codec, decode, encode, enumeration, requireValid, string, struct } from "./codec.js";
+import { type Codec, decode, encode, enumeration, type Hex, requireValid, string, struct } from "./codec.js";
 
 const HEADER_BYTES = 12;
 const MAX_BODY_BYTES = 8 << 20;
@@ -26,7 +26,13 @@ const errorCodec = struct({ code: enumeration(1, ERROR_CODES), message: string }
 
 export type ErrorCode = (typeof ERROR_CODES)[number];
 export type Endpoint = { organization: string; host: string; port: number; caCertificate: string };
-export type Method<Request, Response> = { id: number; request: Codec<Request>; response: Codec<Response> };
+export type Method<Request, Response> = {
+  id: number;
+  request: Codec<Request>;
+  response: Codec<Response>;
+  /** Returns the IDs of the locks that a key proof for `request` must enclose. */
+  listLockIds?(request: Request): readonly Hex[];
+};
 
 /** A call failed. After `UNAVAILABLE` or `TIMEOUT` its effect is unknown. */
 export class CallError extends Error {

@@ -2,6 +2,7 @@ import { encode, type Hex } from "./codec.js";
 import { computeHash, generateHex, type SigningKey } from "./crypto.js";
 import { GatewayClient, type GatewayOptions, type Refused } from "./gateway.js";
 import { GuarantorClient } from "./guarantor.js";
+import { KeyProofTransport } from "./key-proof.js";
 import {
   isRefusal,
   Ledger,
@@ -86,10 +87,14 @@ export class Wallet {
   ) {
     const transport = options.transport ?? new TlsTransport();
     this.publicKey = key.publicKey;
-    this.ledger = new Ledger(network, { ...options, transport });
+    this.ledger = new Ledger(network, { ...options, transport, readerKey: key });
     this.#gateways = new GatewayClient(network, transport, options);
     this.#key = key;
-    this.#guarantors = new GuarantorClient(network, transport);
+    const listLocks = (lockIds: readonly Hex[]) => lockIds.flatMap((id) => state.locks.entries.get(id)?.lock ?? []);
+    this.#guarantors = new GuarantorClient(
+      network,
+      new KeyProofTransport(transport, network.networkId, key, listLocks),
+    );
     this.#store = state.store;
     this.#invoices = invoices;
     this.#state = state;

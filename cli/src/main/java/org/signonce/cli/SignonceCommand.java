@@ -1,6 +1,7 @@
 package org.signonce.cli;
 
 import java.nio.file.Path;
+import org.signonce.cli.cluster.AccessCommand;
 import org.signonce.cli.cluster.AcquirerCommand;
 import org.signonce.cli.cluster.BondCommand;
 import org.signonce.cli.cluster.ClusterCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
             CommitteeCommand.class,
             BondCommand.class,
             PolicyCommand.class,
+            AccessCommand.class,
             VersionCommand.class,
         },
         footer = {

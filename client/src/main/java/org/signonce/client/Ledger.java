@@ -49,6 +49,14 @@ public final class Ledger implements AutoCloseable {
         this.client = new LedgerClient(environment, network);
     }
 
+    /** Connects as the holder of {@code readerKey}, which decides what a private network lets this client read. */
+    public static Ledger connect(NetworkDirectory network, SigningKey readerKey) {
+        Ledger ledger = connect(network);
+        ledger.loop.initialize(() -> ledger.client.setReaderKey(() -> readerKey));
+        return ledger;
+    }
+
+    /** Connects anonymously: on a private network, for submissions and public data only. */
     public static Ledger connect(NetworkDirectory network) {
         return new Ledger(
                 ProductionEnvironment.builder("ledger-client", network).build(), network);

@@ -25,10 +25,19 @@ public final class NodeProbe {
 
     /** Returns the release that {@code node} runs, or null if it does not answer or reports none. */
     public static @Nullable String fetchVersion(NodeSpec node) {
+        return fetchStatusField(node, "version");
+    }
+
+    /** Returns {@code private} or {@code public}, or null if {@code node} does not answer or reports neither. */
+    public static @Nullable String fetchAccess(NodeSpec node) {
+        return fetchStatusField(node, "access");
+    }
+
+    private static @Nullable String fetchStatusField(NodeSpec node, String fieldName) {
         try {
             return Json.getMapper()
                     .readTree(fetchPage(node, "/status"))
-                    .path("version")
+                    .path(fieldName)
                     .textValue();
         } catch (IOException unavailable) {
             return null;

@@ -113,7 +113,7 @@ public final class GatewayNode implements Node {
                         config.maxHedgeDelayMillis(),
                         peers,
                         config.minQuorumOverlap()));
-        LedgerClient ledger = new LedgerClient(environment, directory, Duration.ZERO);
+        LedgerClient ledger = createLedgerClient(environment, Duration.ZERO);
         Authorizer authorizer = new Authorizer(tokens);
         AdmissionControl admission = new AdmissionControl(environment, config);
         RecentSpends recentSpends =
@@ -190,6 +190,11 @@ public final class GatewayNode implements Node {
                         "signonce_gateway_backlog_age_seconds",
                         "How long the oldest certificate has waited for the ledger's receipt.",
                         () -> certificates.getBacklogAgeMillis() / 1e3);
+    }
+
+    /** Returns a client that may read the accounts of this acquirer's merchants. */
+    public LedgerClient createLedgerClient(Environment clientEnvironment, Duration retryTimeout) {
+        return new LedgerClient(clientEnvironment, directory, retryTimeout).setReaderKey(secrets.reversalKeySource());
     }
 
     /** Returns the authority that verifies every credential. Used on the event loop. */

@@ -14,6 +14,7 @@ import org.signonce.ledger.service.BatchCoordinator;
 import org.signonce.ledger.service.BatchParticipant;
 import org.signonce.ledger.service.ConflictService;
 import org.signonce.ledger.service.Partition;
+import org.signonce.ledger.service.PartitionFacts;
 import org.signonce.ledger.service.QueryService;
 import org.signonce.ledger.service.SpendFeedService;
 import org.signonce.ledger.service.SubmissionQueue;
@@ -27,6 +28,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
+import org.signonce.runtime.access.LedgerFacts;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.Storage;
@@ -41,6 +43,7 @@ public final class LedgerNode implements Node {
     private final SigningKey ledgerKey;
     private final int partitionIndex;
     private final boolean isPrimary;
+    private final PartitionFacts facts = new PartitionFacts();
     private @Nullable Partition partition;
     private @Nullable LogMirror mirror;
     private boolean isStopped;
@@ -91,6 +94,10 @@ public final class LedgerNode implements Node {
                         () -> new IllegalArgumentException("the network directory lists no ledger node at " + self));
     }
 
+    public LedgerFacts getFacts() {
+        return facts;
+    }
+
     @Override
     public void start() {
         if (!isPrimary) {
@@ -117,6 +124,7 @@ public final class LedgerNode implements Node {
                 .register();
         LedgerMetrics.registerGauges(environment.getMetrics(), started, submissions);
         started.recover(() -> {
+            facts.start(environment, started);
             if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {
                 new BatchCoordinator(environment, started)
                         .start(

@@ -171,7 +171,7 @@ public final class ClusterExtension
         beforeStart.accept(cluster);
         cluster.startAll(_ -> {});
         network = getDeployment().readNetworkDirectory();
-        ledger = Ledger.connect(network);
+        ledger = Ledger.connect(network, getDeployment().readIssuerKey());
         hasFailed = false;
     }
 

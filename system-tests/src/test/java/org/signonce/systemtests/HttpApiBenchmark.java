@@ -235,7 +235,8 @@ class HttpApiBenchmark {
         CLUSTER.getLedger().awaitConfirmed(CLUSTER.getLedger().submit(funding).height(), ClusterExtension.TIMEOUT);
         ProductionEnvironment environment = CLUSTER.closeAfterTest(
                 ProductionEnvironment.builder("funder", CLUSTER.getNetwork()).build());
-        var ledger = new LedgerClient(environment, CLUSTER.getNetwork());
+        var ledger = new LedgerClient(environment, CLUSTER.getNetwork())
+                .setReaderKey(CLUSTER.getDeployment()::readIssuerKey);
         for (Lock lock : funding.getFundedLocks(networkId)) {
             LockStatus status = environment
                     .<CallResult<LockStatus>>await(

@@ -7,17 +7,29 @@ import static org.signonce.systemtests.CommandResult.runCommand;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
+import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.cluster.local.PortReservation;
+import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.ledger.SpendFeedCursor;
+import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.SpendFeedPage;
+import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.api.ledger.SpendFeedQuery;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 
 /** The steps of the operator guide: an operator with its own keys joins a running network. */
 class JoinNetworkTest {
@@ -42,7 +54,11 @@ class JoinNetworkTest {
                         .exitCode())
                 .isEqualTo(ExitCode.REFUSED);
 
+        Callable<Boolean> readsSpendFeed =
+                connectToSpendFeed(Deployment.load(operatorDirectory).getOrganization("acme"));
+        assertThat(readsSpendFeed.call()).isFalse();
         CLUSTER.runCommand("operator", "register", publicFile).requireSuccess();
+        waitUntil("the ledger recognizes the operator's certificate", readsSpendFeed);
         assertThat(CLUSTER.runCommand(registerCommittee).stderr()).contains("acme has 0");
         postBondFromTreasury("acme", operatorDirectory);
         CLUSTER.runCommand(registerCommittee).requireSuccess();
@@ -63,6 +79,20 @@ class JoinNetworkTest {
                         .parseStdout()
                         .get("shards"))
                 .hasSize(4);
+    }
+
+    /** Returns a call that tells whether the ledger serves the feed to {@code operator}. All calls share one client. */
+    private static Callable<Boolean> connectToSpendFeed(OrganizationDirectory operator) {
+        ProductionEnvironment client =
+                CLUSTER.closeAfterTest(ProductionEnvironment.builder("operator", CLUSTER.getNetwork())
+                        .setIdentity(operator.readAdminIdentity())
+                        .build());
+        Endpoint ledger = CLUSTER.getNetwork().listLedgerNodes().getFirst();
+        var query = new SpendFeedQuery(
+                operator.readSigningKey().getPublicKey(), KeyRange.ALL, SpendFeedCursor.of(SpendFeedPosition.START));
+        return () -> client.<CallResult<SpendFeedPage>>await(callback -> client.getNetwork()
+                        .call(ledger, SpendFeedMethods.READ_SPEND_FEED, query, TAP_TIMEOUT, callback))
+                instanceof CallResult.Success;
     }
 
     /** Runs in the operator's own cluster directory, which has no issuer key. */

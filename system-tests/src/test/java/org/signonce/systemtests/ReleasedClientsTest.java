@@ -21,6 +21,8 @@ class ReleasedClientsTest {
     @BeforeAll
     static void buildRelease() throws Exception {
         release = Release.build();
+        // Wallets of that release cannot prove their keys.
+        CLUSTER.runCommand("access", "set-mode", "public").requireSuccess();
     }
 
     @Test

@@ -74,6 +74,10 @@ class RollingUpgradeTest {
                 runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, release));
 
                 program.assertTapsSettled();
+
+                assertThat(runCommand("cluster", "status").stdout()).contains("The network is public");
+                assertThat(runCommand("access", "set-mode", "private").stdout()).contains("private");
+                runCheckedLoad(5);
             }
         }
         Directories.deleteRecursively(directory);
@@ -85,7 +89,7 @@ class RollingUpgradeTest {
                 .requireSuccess();
     }
 
-    private void runCheckedLoad(int durationSeconds, Scenario scenario) throws Exception {
+    private void runCheckedLoad(int durationSeconds, Scenario... scenarios) throws Exception {
         var options = new BenchOptions(
                 Files.createDirectories(directory.resolve("run-" + runCount++)),
                 clusterDirectory,
@@ -94,7 +98,7 @@ class RollingUpgradeTest {
                 _ -> {});
         var workload =
                 WorkloadFile.parse("workload", WORKLOAD, new WorkloadFile.Overrides(null, durationSeconds, null));
-        BenchReport report = new ReportBuilder(List.of(BenchRun.runWorkload(workload, options, List.of(scenario))))
+        BenchReport report = new ReportBuilder(List.of(BenchRun.runWorkload(workload, options, List.of(scenarios))))
                 .buildReport(List.of(), List.of());
 
         assertThat(report.violations()).isEmpty();

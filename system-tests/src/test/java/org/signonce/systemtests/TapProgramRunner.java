@@ -93,7 +93,7 @@ final class TapProgramRunner implements AutoCloseable {
         long returnedAmount = listTaps("cancelled").size() * TapProgram.PRICE;
         PublicKey owner = Wallet.readKey(directory.resolve("wallet").resolve(Wallet.KEY_FILE_NAME))
                 .getPublicKey();
-        try (Ledger ledger = Ledger.connect(deployment.readNetworkDirectory())) {
+        try (Ledger ledger = Ledger.connect(deployment.readNetworkDirectory(), deployment.readIssuerKey())) {
             waitUntil(
                     "the merchant holds %d and the shopper's account %d".formatted(paidAmount, returnedAmount),
                     () -> ledger.getAccount(merchant).balance() == paidAmount

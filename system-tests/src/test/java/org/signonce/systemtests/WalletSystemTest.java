@@ -330,7 +330,13 @@ class WalletSystemTest {
 
         runWalletCommand("send", alice, "--to", plain, "--amount", 10, "--no-checksum");
         CLUSTER.issueFunds(PublicKey.fromHex(plain), 1);
+        // Only a public network tells the sender that the key holds funds.
+        assertThat(runCommand("wallet", "send", "-w", alice, "--to", plain, "--amount", 1)
+                        .stderr())
+                .contains("has no checksum");
+        CLUSTER.runCommand("access", "set-mode", "public").requireSuccess();
         runWalletCommand("send", alice, "--to", plain, "--amount", 10);
+        CLUSTER.runCommand("access", "set-mode", "private").requireSuccess();
         assertThat(getSpendable(runWalletCommand("balance", alice))).isEqualTo(980);
     }
 

@@ -178,7 +178,8 @@ public final class BondCommand {
                                     "account %s has %d available, and the bond needs %d"
                                             .formatted(
                                                     payer,
-                                                    registry.fetchAccount(payer).getAvailableAmount(),
+                                                    registry.fetchAccount(payerKey)
+                                                            .getAvailableAmount(),
                                                     posting.amount()))
                             : RegistryClient.describeRefusal(outcome));
         } catch (CallFailedException exception) {

@@ -43,7 +43,8 @@ public final class ClusterCommand {
             int adminPort,
             @Nullable Long pid,
             String state,
-            @Nullable String version) {}
+            @Nullable String version,
+            @Nullable String access) {}
 
     @Command(name = "up", description = "Start the cluster, creating it if needed, and wait until every node is ready.")
     int startCluster(
@@ -215,9 +216,12 @@ public final class ClusterCommand {
                 row.pid() == null ? "-" : row.pid(),
                 row.state(),
                 row.version() == null ? "-" : row.version()));
+        String warning = rows.stream().anyMatch(row -> "public".equals(row.access()))
+                ? "\nThe network is public: anyone can read every balance and payment. See 'signonce access set-mode'."
+                : "";
         output.printResult(
                 Map.of("directory", cluster.getDeployment().directory(), "ready", ready, "nodes", rows),
-                table.toString());
+                table + warning);
         return ready ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
 
@@ -233,6 +237,7 @@ public final class ClusterCommand {
                 node.adminPort(),
                 pid,
                 state,
-                isStopped ? null : NodeProbe.fetchVersion(node));
+                isStopped ? null : NodeProbe.fetchVersion(node),
+                isStopped ? null : NodeProbe.fetchAccess(node));
     }
 }

@@ -80,8 +80,13 @@ final class RegistryClient implements AutoCloseable {
         return call(callback -> client.getBondDetails(operator, callback));
     }
 
-    AccountDetails fetchAccount(PublicKey account) {
-        return call(callback -> client.getAccountDetails(account, callback));
+    AccountDetails fetchAccount(SigningKey accountKey) {
+        return call(callback ->
+                client.setReaderKey(() -> accountKey).getAccountDetails(accountKey.getPublicKey(), callback));
+    }
+
+    AccessPolicyClient getAccessClient() {
+        return new AccessPolicyClient(environment, network);
     }
 
     /** Returns the organization of each registered operator, the genesis operators first. */

@@ -55,7 +55,7 @@ final class DemoScript {
 
     Result run() {
         SampleMerchant merchant = SampleMerchant.open(deployment);
-        try (Ledger ledger = Ledger.connect(network);
+        try (Ledger ledger = Ledger.connect(network, deployment.readIssuerKey());
                 Wallet alice = Wallet.create(network, workDirectory.resolve("alice"));
                 Wallet mallory = Wallet.create(network, workDirectory.resolve("mallory"));
                 Terminal firstGate =

@@ -10,6 +10,7 @@ import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.protocol.api.gateway.CredentialScope;
@@ -179,10 +180,19 @@ public final class MerchantCommand {
     void printBalance(
             @Mixin NetworkOptions network,
             @Option(names = "--merchant", paramLabel = "KEY", description = MERCHANT_HELP) @Nullable String merchantHex,
+            @Option(
+                            names = "--key-file",
+                            paramLabel = "FILE",
+                            description =
+                                    "The merchant's or an auditor's key, or the acquirer's reversal key. Default: the cluster's issuer key.")
+                    @Nullable
+                    Path keyFile,
             @Mixin Output output)
             throws IOException {
-        PublicKey merchant = getMerchant(network, merchantHex);
-        try (Ledger ledger = Ledger.connect(network.readNetwork())) {
+        PublicKey merchant = merchantHex == null && keyFile != null
+                ? KeyFiles.readSigningKey(keyFile).getPublicKey()
+                : getMerchant(network, merchantHex);
+        try (Ledger ledger = connectReader(network, keyFile)) {
             AccountDetails account = ledger.getAccountDetails(merchant);
             var view = new BalanceView(
                     account.status().balance(),
@@ -201,6 +211,17 @@ public final class MerchantCommand {
                                     view.refundDebt(),
                                     view.claims().outstandingAmount()));
         }
+    }
+
+    private static Ledger connectReader(NetworkOptions network, @Nullable Path keyFile) throws IOException {
+        if (keyFile != null) {
+            return Ledger.connect(network.readNetwork(), KeyFiles.readSigningKey(keyFile));
+        }
+        return network.getClusterDirectory() == null
+                ? Ledger.connect(network.readNetwork())
+                : Ledger.connect(
+                        network.readNetwork(),
+                        network.loadLocalCluster("--key-file").readIssuerKey());
     }
 
     /** A binding is permanent, so a mistyped key would make the account useless. */

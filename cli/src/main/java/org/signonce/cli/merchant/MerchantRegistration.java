@@ -44,7 +44,7 @@ public final class MerchantRegistration {
         PublicKey merchant = key.getPublicKey();
         Duration timeout = TIMEOUT_MARGIN.plusMillis(2 * network.parameters().batchIntervalMillis());
         long startNanos = System.nanoTime();
-        try (Ledger ledger = Ledger.connect(network)) {
+        try (Ledger ledger = Ledger.connect(network, key)) {
             Outcome outcome = ledger.submit(ledger.sign(new Operation.RegisterReversalKey(reversalKey), key))
                     .outcome();
             if (outcome.isRefusal()) {

@@ -11,6 +11,8 @@ import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Transfer;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallFailedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -64,14 +66,26 @@ final class SendCommand extends WalletSubcommand {
     /** A mistyped key holds no funds, so a key that does needs no checksum. */
     private void requireKnownKey(PublicKey recipient) {
         try (Ledger ledger = Ledger.connect(readNetwork())) {
-            if (!ledger.holdsFunds(recipient)) {
+            if (!isKnownToHoldFunds(ledger, recipient)) {
                 throw new CommandException(
                         ExitCode.USAGE,
                         "checksum_required",
-                        ("--to %s has no checksum and holds no funds, so it may be mistyped; use the mixed-case key that the recipient's"
+                        ("--to %s has no checksum and is not known to hold funds, so it may be mistyped; use the mixed-case key that the recipient's"
                                         + " 'signonce wallet key' prints, or pass --no-checksum")
                                 .formatted(recipientHex));
             }
+        }
+    }
+
+    /** A private network does not tell whether another key holds funds. */
+    private static boolean isKnownToHoldFunds(Ledger ledger, PublicKey recipient) {
+        try {
+            return ledger.holdsFunds(recipient);
+        } catch (CallFailedException exception) {
+            if (exception.getCode() == ErrorCode.UNAUTHENTICATED) {
+                return false;
+            }
+            throw exception;
         }
     }
 

@@ -20,6 +20,7 @@ import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
@@ -37,11 +38,17 @@ final class CommitteePoller {
     private final CommitteeSelector committees;
 
     CommitteePoller(
-            Environment environment, NetworkDirectory directory, WalletState state, CommitteeSelector committees) {
+            Environment environment,
+            NetworkDirectory directory,
+            SigningKey ownerKey,
+            WalletState state,
+            CommitteeSelector committees) {
         this.environment = environment;
         this.guarantors = new GuarantorClient(environment, directory);
         this.state = state;
         this.committees = committees;
+        guarantors.setOwner(
+                ownerKey, lockId -> Optional.ofNullable(state.locks.get(lockId)).map(held -> held.lock));
     }
 
     void addOperators(Registry registry) {

@@ -51,7 +51,7 @@ public final class WalletAgent {
     private long lastMaintenanceMillis;
 
     private WalletAgent(Environment environment, NetworkDirectory directory, SigningKey key, WalletConfig config) {
-        LedgerClient ledger = new LedgerClient(environment, directory, LEDGER_RETRY_TIMEOUT);
+        LedgerClient ledger = new LedgerClient(environment, directory, LEDGER_RETRY_TIMEOUT).setReaderKey(() -> key);
         this.environment = environment;
         this.config = config;
         this.schedule = new LockSchedule(directory.parameters());
@@ -59,7 +59,7 @@ public final class WalletAgent {
         this.state = store.state;
         this.committees = new CommitteeSelector(directory.committees());
         this.signer = new SpendSigner(environment, store, key);
-        CommitteePoller poller = new CommitteePoller(environment, directory, state, committees);
+        CommitteePoller poller = new CommitteePoller(environment, directory, key, state, committees);
         GatewayRouter router = new GatewayRouter(environment, directory, null);
         this.reader = new LedgerReader(environment, ledger, store, schedule, committees, poller);
         this.funder = new LockFunder(ledger, store, key);

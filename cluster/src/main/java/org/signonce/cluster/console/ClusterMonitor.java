@@ -1,6 +1,7 @@
 package org.signonce.cluster.console;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -31,6 +32,7 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 
 /** Queries the cluster when a snapshot is requested, at most once per interval for any number of pages. Thread-safe. */
@@ -64,7 +66,12 @@ final class ClusterMonitor implements AutoCloseable {
     ClusterMonitor(Deployment deployment) {
         directory = deployment.directory();
         network = deployment.readNetworkDirectory();
-        environment = ProductionEnvironment.builder("console", network).build();
+        EnvironmentBuilder builder = ProductionEnvironment.builder("console", network);
+        if (Files.isDirectory(
+                deployment.getOrganization(Deployment.LEDGER_ORGANIZATION).path())) {
+            builder.setIdentity(deployment.readAdminIdentity(Deployment.LEDGER_ORGANIZATION));
+        }
+        environment = builder.build();
         ledger = new LedgerMonitor(environment, network);
         ledgerPoller = new Poller<>(ledger::fetchState);
         environment.callOnLoop(() -> new WatchtowerClient(environment, network).subscribeToEvidence(this::addEvidence));

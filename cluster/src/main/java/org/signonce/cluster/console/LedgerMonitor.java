@@ -24,6 +24,7 @@ import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
@@ -164,7 +165,13 @@ final class LedgerMonitor {
         int partitionCount = network.ledgerPartitions().size();
         for (int index = 0; index < partitionCount; index++) {
             int partition = (int) ((height + index) % partitionCount);
-            List<SpendEntry> entries = decodeSpends(fetchPage(partition, height, 0), PAYMENTS_PER_BATCH);
+            CallResult<ExportPage> page =
+                    environment.await(callback -> client.exportBatch(partition, height, 0, callback));
+            // A console without the ledger organization's certificate shows no payments of a private network.
+            if (page instanceof CallResult.Failure<ExportPage> failure && failure.code() == ErrorCode.UNAUTHENTICATED) {
+                return;
+            }
+            List<SpendEntry> entries = decodeSpends(page.getOrThrow(), PAYMENTS_PER_BATCH);
             if (!entries.isEmpty()) {
                 recentPayments = Stream.concat(
                                 entries.stream().map(entry -> describePayment(entry, partition, height)),

@@ -31,6 +31,9 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
+import org.signonce.runtime.access.AccessGuard;
+import org.signonce.runtime.access.AccessPolicyReplica;
+import org.signonce.runtime.access.LedgerFacts;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -96,7 +99,7 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
 
     /** Creates the role on {@code environment}, which wraps {@code production}. Only the HTTP API uses the latter. */
     public Node createNode(ProductionEnvironment production, Environment environment) {
-        return switch (config.role()) {
+        Node node = switch (config.role()) {
             case GUARANTOR -> createGuarantor(environment);
             case LEDGER ->
                 new LedgerNode(
@@ -110,6 +113,12 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
                 new WatchtowerNode(
                         environment, readSettings(WatchtowerConfig.DEFAULTS, WatchtowerConfig.class), directory);
         };
+        var policy = new AccessPolicyReplica(environment, directory);
+        policy.start(getEndpoint());
+        LedgerFacts facts = node instanceof LedgerNode ledger ? ledger.getFacts() : LedgerFacts.NONE;
+        production.installGuard(
+                new AccessGuard(production, directory, identity.getOrganization(), policy::getPolicy, facts));
+        return node;
     }
 
     /** Throws if a section of the configuration or a key file is invalid. */

@@ -18,6 +18,7 @@ import org.signonce.guarantor.map.ShardMap;
 import org.signonce.ledger.LedgerNode;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.AccessPolicyReplica;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory.Operator;
@@ -82,6 +83,8 @@ public final class NodeInitializer {
 
     private static void initializeRole(NodeContext context, Mode mode, Environment environment, Runnable onDurable) {
         Storage storage = environment.getStorage();
+        AccessPolicyReplica.initialize(
+                storage, context.directory(), context.config().role() == Role.LEDGER && mode == Mode.GENESIS);
         switch (context.config().role()) {
             case LEDGER -> {
                 if (mode == Mode.GENESIS) {

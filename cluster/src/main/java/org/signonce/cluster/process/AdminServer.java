@@ -20,6 +20,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.ReleaseVersion;
 import org.signonce.cluster.node.NodeContext;
+import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
@@ -98,7 +99,7 @@ final class AdminServer implements AutoCloseable {
             case "/livez" -> node == null ? Page.OK : createPageOnLoop(_ -> Page.OK);
             case "/readyz" ->
                 createPageOnLoop(_ -> isReady() ? Page.OK : Page.createUnavailable(describeUnreadyState()));
-            case "/status" -> createPageOnLoop(AdminServer::createStatusPage);
+            case "/status" -> createPageOnLoop(this::createStatusPage);
             case "/metrics" ->
                 createPageOnLoop(_ -> new Page(
                         200, TEXT + "; version=0.0.4", environment.getMetrics().formatPrometheusText()));
@@ -106,9 +107,13 @@ final class AdminServer implements AutoCloseable {
         };
     }
 
-    private static Page createStatusPage(Node started) {
+    private Page createStatusPage(Node started) {
         Map<String, Object> status = new LinkedHashMap<>(started.getStatus());
         status.put("version", ReleaseVersion.CURRENT);
+        AccessPolicy policy = environment.findAccessPolicy();
+        if (policy != null) {
+            status.put("access", policy.getMode());
+        }
         return new Page(200, "application/json", Json.format(status) + "\n");
     }
 

@@ -12,6 +12,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.group.GroupState.MerchantRecord;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -205,9 +206,12 @@ public final class MerchantRegistry {
         lookupCount--;
         merchant.isLookupPending = false;
         long delayMillis = RETRY_MILLIS;
-        if (result instanceof CallResult.Success<AccountStatus>(AccountStatus account)) {
+        // A private ledger shows an acquirer only the accounts that have chosen it.
+        boolean isForeign =
+                result instanceof CallResult.Failure<AccountStatus> failure && failure.code() == ErrorCode.FORBIDDEN;
+        if (isForeign || result instanceof CallResult.Success<AccountStatus>) {
             merchant.hasLedgerAnswered = true;
-            PublicKey key = account.reversalKey();
+            PublicKey key = isForeign ? null : result.getOrThrow().reversalKey();
             // After a rotation, the account shows the new key before this gateway has it.
             boolean isRegistered = key != null && (key.equals(reversalKey.get()) || listPoller.isListed(merchant.key));
             if (isRegistered != merchant.isRegistered()) {

@@ -3,6 +3,7 @@ package org.signonce.gateway.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -52,6 +53,9 @@ record ApiError(
     }
 
     static ApiError ofLedgerFailure(CallResult.Failure<?> failure) {
+        if (failure.code() == ErrorCode.FORBIDDEN) {
+            return ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED);
+        }
         return new ApiError(503, "unavailable", "a ledger partition did not answer: " + failure.code(), null, true);
     }
 

@@ -5,7 +5,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import javax.net.ssl.SSLException;
-import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.GatewayNode;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.crypto.NetworkId;
@@ -78,7 +77,7 @@ public final class HttpGatewayNode implements Node {
         var submissions = new SubmissionHandlers(networkId, gateway.getPaymentService());
         var payments = new SettlementHandlers(networkId, settlements);
         var accounts = new AccountHandlers(
-                directory.parameters(), new LedgerClient(environment, directory, LEDGER_RETRY_TIMEOUT), settlements);
+                directory.parameters(), gateway.createLedgerClient(environment, LEDGER_RETRY_TIMEOUT), settlements);
         return new Router()
                 .addRoute(HttpMethod.POST, "/v1/payments", submissions::preparePayment)
                 .addRoute(HttpMethod.POST, "/v1/payment-batches", submissions::prepareBatch)

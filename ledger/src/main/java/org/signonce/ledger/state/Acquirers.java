@@ -151,6 +151,12 @@ final class Acquirers {
         return pending == null || isRevoked(pending.key()) ? findKey(account) : pending.key();
     }
 
+    /** Returns whether {@code key} is a current or earlier reversal key of the acquirer that {@code account} has chosen. */
+    boolean isAcquirerKey(PublicKey key, PublicKey account) {
+        Acquirer acquirer = findByAccount(account);
+        return key.equals(findNewestKey(account)) || (acquirer != null && acquirer.equals(findByReversalKey(key)));
+    }
+
     @Nullable
     PendingReversalKey findPendingKey(PublicKey account) {
         return pendingKeysByAccount.get(account);

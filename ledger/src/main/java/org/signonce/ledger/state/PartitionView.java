@@ -103,6 +103,10 @@ public final class PartitionView {
         return data.acquirers().listAccounts(query, data.archive().getSealedHeight());
     }
 
+    public boolean isAcquirerKey(PublicKey key, PublicKey account) {
+        return data.acquirers().isAcquirerKey(key, account);
+    }
+
     public @Nullable AcquirerStatus findAcquirer(PublicKey key) {
         return data.acquirers().findStatus(key);
     }

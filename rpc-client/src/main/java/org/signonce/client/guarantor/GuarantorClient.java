@@ -5,7 +5,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
@@ -14,11 +18,14 @@ import org.signonce.protocol.api.guarantor.RecordPage;
 import org.signonce.protocol.api.guarantor.RecordQuery;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.QuerySigner;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
@@ -29,19 +36,28 @@ public final class GuarantorClient {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
 
-    /** A read-only request to the primary of {@code partitionKey}, whose answer must hold {@code itemCount} items. */
-    private record ShardQuery<T>(EncodedRequest<List<T>> request, long partitionKey, int itemCount) {}
+    /** A read-only request to the primary of {@code partitionKey}, whose answer must hold one item for each of {@code lockIds}. */
+    private record ShardQuery<T>(EncodedRequest<List<T>> request, long partitionKey, List<Hash> lockIds) {}
 
     private final Environment environment;
     private final NetworkId networkId;
     private final KnownLocks knownLocks;
     private final Map<PublicKey, OperatorRouter> routers = new HashMap<>();
+    private final QuerySigner signer;
+    private Function<Hash, Optional<Lock>> lockFinder = _ -> Optional.empty();
 
     public GuarantorClient(Environment environment, NetworkDirectory directory) {
         this.environment = environment;
         this.networkId = directory.parameters().networkId();
         this.knownLocks = new KnownLocks(environment.getRandom());
+        this.signer = new QuerySigner(environment, networkId);
         directory.operators().forEach(this::addOperator);
+    }
+
+    /** Makes record queries prove that {@code ownerKey} owns the locks, which {@code lockFinder} returns by ID. */
+    public void setOwner(SigningKey ownerKey, Function<Hash, Optional<Lock>> lockFinder) {
+        signer.setReaderKey(() -> ownerKey);
+        this.lockFinder = lockFinder;
     }
 
     /**
@@ -116,7 +132,7 @@ public final class GuarantorClient {
                 new ShardQuery<>(
                         EncodedRequest.of(GuarantorMethods.GET_OFFSETS, request),
                         request.partitionKey(),
-                        request.lockIds().size()),
+                        request.lockIds()),
                 timeout,
                 callback);
     }
@@ -132,7 +148,7 @@ public final class GuarantorClient {
                 new ShardQuery<>(
                         EncodedRequest.of(GuarantorMethods.GET_RECORDS, query),
                         query.partitionKey(),
-                        query.ranges().size()),
+                        query.ranges().stream().map(Input::lockId).toList()),
                 timeout,
                 callback);
     }
@@ -162,11 +178,17 @@ public final class GuarantorClient {
             Consumer<CallResult<List<T>>> callback) {
         Endpoint endpoint = router.getEndpoint(router.findShardIndex(query.partitionKey()));
         Duration timeout = Duration.ofMillis(Math.max(1, deadlineMillis - environment.getMonotonicMillis()));
-        environment.getNetwork().call(endpoint, query.request(), timeout, result -> {
+        List<Lock> locks = query.lockIds().stream()
+                .distinct()
+                .map(lockFinder)
+                .flatMap(Optional::stream)
+                .toList();
+        signer.sendQuery(endpoint, query.request(), locks, timeout, result -> {
             switch (result) {
                 case CallResult.Success<List<T>>(List<T> items) -> {
-                    String mismatch = "expected %d items, got %d".formatted(query.itemCount(), items.size());
-                    boolean complete = items.size() == query.itemCount();
+                    String mismatch = "expected %d items, got %d"
+                            .formatted(query.lockIds().size(), items.size());
+                    boolean complete = items.size() == query.lockIds().size();
                     callback.accept(complete ? result : new CallResult.Failure<>(ErrorCode.MALFORMED, mismatch));
                 }
                 case CallResult.Failure<List<T>> failure -> {

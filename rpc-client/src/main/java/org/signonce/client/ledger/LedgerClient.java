@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
@@ -83,6 +84,12 @@ public final class LedgerClient {
         this.routing = new LedgerRouting(directory);
         this.caller = new PrimaryCaller(environment, routing, retryTimeout);
         this.spendQueries = new SpendQueries(environment, routing, caller);
+    }
+
+    /** Makes this client prove the key for queries that a private network restricts, and returns this client. */
+    public LedgerClient setReaderKey(Supplier<SigningKey> keySource) {
+        caller.setReaderKey(keySource);
+        return this;
     }
 
     public LedgerRouting getRouting() {

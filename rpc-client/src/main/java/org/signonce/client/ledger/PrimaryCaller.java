@@ -1,12 +1,16 @@
 package org.signonce.client.ledger;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.QuerySigner;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
@@ -18,11 +22,18 @@ final class PrimaryCaller {
     private final Environment environment;
     private final LedgerRouting routing;
     private final Duration retryTimeout;
+    private final QuerySigner signer;
 
     PrimaryCaller(Environment environment, LedgerRouting routing, Duration retryTimeout) {
         this.environment = environment;
         this.routing = routing;
         this.retryTimeout = retryTimeout;
+        this.signer =
+                new QuerySigner(environment, routing.directory().parameters().networkId());
+    }
+
+    void setReaderKey(Supplier<SigningKey> keySource) {
+        signer.setReaderKey(keySource);
     }
 
     static <R> CallResult<R> requireValid(CallResult<R> result, Predicate<R> hasValidSignature) {
@@ -46,7 +57,7 @@ final class PrimaryCaller {
             long deadlineMillis,
             Backoff backoff,
             Consumer<CallResult<R>> callback) {
-        environment.getNetwork().call(endpoint, request, ATTEMPT_TIMEOUT, result -> {
+        signer.sendQuery(endpoint, request, List.of(), ATTEMPT_TIMEOUT, result -> {
             if (result instanceof CallResult.Failure<R> failure
                     && failure.code().isRetryable()
                     && environment.getMonotonicMillis() < deadlineMillis) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
@@ -81,6 +82,14 @@ public record NetworkDirectory(
         Map<String, String> certificates = new LinkedHashMap<>();
         organizations.forEach(organization -> certificates.put(organization.name(), organization.caCertificate()));
         return certificates;
+    }
+
+    /** Returns the primaries and mirrors, the primary of partition 0 first. */
+    public List<Endpoint> listLedgerNodes() {
+        return ledgerPartitions.stream()
+                .flatMap(partition ->
+                        Stream.concat(Stream.of(partition.primary()), Stream.ofNullable(partition.mirror())))
+                .toList();
     }
 
     public Optional<Operator> findOperator(PublicKey key) {

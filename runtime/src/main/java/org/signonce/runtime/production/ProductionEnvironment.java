@@ -21,9 +21,11 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.disk.DiskStorage;
@@ -212,6 +214,16 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     @Override
     public Network getNetwork() {
         return network;
+    }
+
+    /** See {@link RpcNetwork#installGuard}. */
+    public void installGuard(AccessGuard guard) {
+        network.installGuard(guard);
+    }
+
+    /** Returns null unless a guard is installed. */
+    public @Nullable AccessPolicy findAccessPolicy() {
+        return network.findAccessPolicy();
     }
 
     @Override

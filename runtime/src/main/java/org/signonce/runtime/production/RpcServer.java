@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
@@ -49,9 +50,22 @@ final class RpcServer {
 
     /** Returns the caller of a completed handshake. Anonymous connections cannot displace one with a certificate. */
     Caller identifyCaller(Channel channel, SSLSession session) {
-        Caller caller = tlsContexts.identifyCaller(session, nextConnectionId.getAndIncrement());
+        Caller caller =
+                tlsContexts.identifyCaller(session, nextConnectionId.getAndIncrement(), getAddressPrefix(channel));
         connections.markIdentified(channel, /* isEvictable= */ caller.isAnonymous());
         return caller;
+    }
+
+    private static long getAddressPrefix(Channel channel) {
+        if (!(channel.remoteAddress() instanceof InetSocketAddress remote)) {
+            return 0;
+        }
+        ByteBuffer address = ByteBuffer.wrap(remote.getAddress().getAddress());
+        return address.remaining() < Long.BYTES ? address.getInt() : address.getLong();
+    }
+
+    TlsContexts getTlsContexts() {
+        return tlsContexts;
     }
 
     ClientQuotas getQuotas() {

@@ -28,6 +28,9 @@ final class ServerConnection extends FramedConnection {
     private @Nullable Session session;
     private boolean isFrameTimerRunning;
 
+    /** The organization of a client that counts as anonymous because its CA was unknown at the handshake. */
+    private @Nullable String untrustedOrganization;
+
     ServerConnection(EventLoop eventLoop, Channel channel, RpcServer server) {
         super(eventLoop, channel);
         this.server = server;
@@ -35,6 +38,7 @@ final class ServerConnection extends FramedConnection {
 
     @Override
     void handleHandshake(SSLSession tlsSession) {
+        untrustedOrganization = server.getTlsContexts().findUntrustedOrganization(tlsSession);
         Caller caller = server.identifyCaller(channel, tlsSession);
         RequestBudget.Account account =
                 server.getQuotas().openAccount(caller, () -> runOnChannelThread(this::handleEviction));
@@ -56,6 +60,10 @@ final class ServerConnection extends FramedConnection {
 
     @Override
     void handleInput() {
+        if (untrustedOrganization != null && server.getTlsContexts().isTrusted(untrustedOrganization)) {
+            closeConnection("the client's organization has become trusted, which takes a new handshake");
+            return;
+        }
         if (session != null) {
             server.getQuotas().recordInput(session.caller(), session.account());
         }

@@ -20,7 +20,7 @@ import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.tls.Pem;
 import org.signonce.runtime.tls.TlsIdentity;
 
-/** The trusted CAs and the TLS 1.3 contexts of one environment. Only {@link #identifyCaller} is thread-safe. */
+/** The trusted CAs and the TLS 1.3 contexts of one environment. Only the methods for a server's connections are thread-safe. */
 final class TlsContexts {
     private final @Nullable TlsIdentity identity;
     private final Map<String, X509Certificate> authorities = new ConcurrentHashMap<>();
@@ -32,6 +32,22 @@ final class TlsContexts {
 
     void trustOrganization(String organization, String caCertificatePem) {
         authorities.computeIfAbsent(organization, _ -> Pem.parseCertificate(caCertificatePem));
+    }
+
+    boolean isTrusted(String organization) {
+        return authorities.containsKey(organization);
+    }
+
+    /** Returns the organization that the client's certificate names, if its CA is not trusted. */
+    @Nullable
+    String findUntrustedOrganization(SSLSession session) {
+        try {
+            String organization =
+                    TlsIdentity.getSubjectAttribute((X509Certificate) session.getPeerCertificates()[0], "O");
+            return isTrusted(organization) ? null : organization;
+        } catch (SSLPeerUnverifiedException _) {
+            return null;
+        }
     }
 
     /** Returns a context that accepts only servers with a certificate from the CA of {@code organization}. */
@@ -64,8 +80,8 @@ final class TlsContexts {
     }
 
     /** Returns the caller of a completed handshake: anonymous unless its organization's CA signed its certificate. */
-    Caller identifyCaller(SSLSession session, long connectionId) {
-        Caller anonymous = new Caller(null, null, connectionId);
+    Caller identifyCaller(SSLSession session, long connectionId, long addressPrefix) {
+        Caller anonymous = new Caller(null, null, connectionId, addressPrefix);
         try {
             X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
             String organization = TlsIdentity.getSubjectAttribute(certificate, "O");
@@ -75,7 +91,8 @@ final class TlsContexts {
             }
             certificate.verify(authority.getPublicKey());
             certificate.checkValidity();
-            return new Caller(organization, TlsIdentity.getSubjectAttribute(certificate, "CN"), connectionId);
+            return new Caller(
+                    organization, TlsIdentity.getSubjectAttribute(certificate, "CN"), connectionId, addressPrefix);
         } catch (SSLPeerUnverifiedException | GeneralSecurityException _) {
             return anonymous;
         }

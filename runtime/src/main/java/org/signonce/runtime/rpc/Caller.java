@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param organization the organization whose CA issued the caller's certificate, or null for an anonymous caller
  * @param name the common name in that certificate, or null for an anonymous caller
  * @param connectionId identifies the connection within this process, for per-client limits
+ * @param addressPrefix the caller's IPv4 address, or the first 64 bits of its IPv6 address
  */
 public record Caller(
-        @Nullable String organization, @Nullable String name, long connectionId) {
+        @Nullable String organization, @Nullable String name, long connectionId, long addressPrefix) {
+    /** Creates a caller without a network address. */
+    public Caller(@Nullable String organization, @Nullable String name, long connectionId) {
+        this(organization, name, connectionId, connectionId);
+    }
+
     public boolean isAnonymous() {
         return organization == null;
     }

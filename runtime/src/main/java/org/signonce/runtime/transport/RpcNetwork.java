@@ -5,6 +5,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.AccessPolicy;
+import org.signonce.protocol.access.AccessRule;
+import org.signonce.protocol.access.AccessTable;
+import org.signonce.protocol.access.SignedQuery;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.Access;
@@ -12,6 +17,7 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.EncodedRequest;
@@ -23,13 +29,15 @@ import org.signonce.runtime.transport.Transport.ReplyChannel;
 
 /** Method dispatch, access control, decoding and timeouts on any {@link Transport}. */
 public final class RpcNetwork implements Network {
-    private record Registration<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
+    private record Registration<Q, R>(
+            Method<Q, R> method, @Nullable AccessRule<Q, R> rule, Handler<Q, R> handler) {}
 
     private final Environment environment;
     private final NetworkId networkId;
     private final @Nullable String organization;
     private final Transport transport;
     private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+    private volatile @Nullable AccessGuard guard;
 
     /** {@code organization} is this process's own, or null if it is anonymous. */
     public RpcNetwork(
@@ -40,9 +48,37 @@ public final class RpcNetwork implements Network {
         this.transport = transport;
     }
 
+    /** Enforces {@link AccessTable} and serves key proofs. A node calls this before it listens. */
+    public void installGuard(AccessGuard installed) {
+        guard = installed;
+        register(
+                AccessMethods.GET_CHALLENGE,
+                (caller, _, responder) -> responder.respond(installed.createChallenge(caller)));
+        register(AccessMethods.RUN_SIGNED_QUERY, (caller, query, responder) -> {
+            Registration<?, ?> target = registrations.get(query.methodId());
+            if (target == null) {
+                responder.fail(ErrorCode.UNKNOWN_METHOD, "this server has no method with ID " + query.methodId());
+            } else if (target.rule() == null || !target.rule().acceptsKeyProof()) {
+                responder.fail(ErrorCode.INVALID_ARGUMENT, target.method().name() + " takes no key proof");
+            } else if (!installed.verifyProof(caller, query)) {
+                responder.fail(
+                        ErrorCode.UNAUTHENTICATED, "the key proof is invalid, expired or for another connection");
+            } else {
+                decodeRegistered(target, caller, query, query.body(), ((ChannelResponder<?>) responder).channel)
+                        .run();
+            }
+        });
+    }
+
+    public @Nullable AccessPolicy findAccessPolicy() {
+        AccessGuard installed = guard;
+        return installed == null ? null : installed.getPolicy();
+    }
+
     @Override
     public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
-        Registration<?, ?> existing = registrations.putIfAbsent(method.id(), new Registration<>(method, handler));
+        Registration<?, ?> existing = registrations.putIfAbsent(
+                method.id(), new Registration<>(method, AccessTable.findRule(method), handler));
         if (existing != null) {
             throw new IllegalStateException("cannot register %s: method ID %d belongs to %s"
                     .formatted(method.name(), method.id(), existing.method().name()));
@@ -85,11 +121,15 @@ public final class RpcNetwork implements Network {
         Registration<?, ?> registration = registrations.get(methodId);
         return registration == null
                 ? () -> sendError(channel, ErrorCode.UNKNOWN_METHOD, "this server has no method with ID " + methodId)
-                : decodeRegistered(registration, caller, body, channel);
+                : decodeRegistered(registration, caller, null, body, channel);
     }
 
     private <Q, R> Runnable decodeRegistered(
-            Registration<Q, R> registration, Caller caller, byte[] body, ReplyChannel channel) {
+            Registration<Q, R> registration,
+            Caller caller,
+            @Nullable SignedQuery proof,
+            byte[] body,
+            ReplyChannel channel) {
         Method<Q, R> method = registration.method();
         if (method.access() == Access.SAME_ORGANIZATION
                 && (organization == null || !organization.equals(caller.organization()))) {
@@ -98,8 +138,23 @@ public final class RpcNetwork implements Network {
                     caller.isAnonymous() ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,
                     "%s requires a client certificate of organization %s".formatted(method.name(), organization));
         }
+        AccessGuard installed = method.access() == Access.PUBLIC ? guard : null;
+        AccessRule<Q, R> rule = registration.rule();
+        if (installed != null) {
+            if (rule == null) {
+                return () ->
+                        sendError(channel, ErrorCode.FORBIDDEN, method.name() + " has no entry in the access table");
+            }
+            if (proof == null && !installed.tryAdmit(rule, caller)) {
+                return () -> sendError(channel, ErrorCode.OVERLOADED, "this address makes too many calls");
+            }
+        }
         try {
             Q request = method.requestCodec().decode(networkId, body);
+            if (installed != null && rule != null && rule.acceptsKeyProof()) {
+                return () -> installed.handleRequest(
+                        rule, registration.handler(), caller, proof, request, new ChannelResponder<>(method, channel));
+            }
             return () -> registration.handler().handle(caller, request, new ChannelResponder<>(method, channel));
         } catch (DecodeException exception) {
             return () -> sendError(

@@ -44,10 +44,8 @@ class WireFormatTest {
     private static final int MAX_SAMPLE_BYTES = 8000;
     private static final int PREFERRED_SAMPLE_BYTES = 1000;
 
-    private final Map<Integer, Method<?, ?>> methodsById = Stream.concat(
-                    DecoderCatalog.findMethods().stream(), findOutboxMethods())
-            .filter(method -> method.id() < FIRST_TEST_METHOD_ID)
-            .collect(Collectors.toMap(Method::id, method -> method));
+    private final Map<Integer, Method<?, ?>> methodsById =
+            listProductionMethods().stream().collect(Collectors.toMap(Method::id, method -> method));
 
     private record Sample(byte[] request, byte[] response) {
         int getSizeDistance() {
@@ -78,6 +76,12 @@ class WireFormatTest {
             Sample sample = fields.length == 3 ? null : new Sample(parseMessage(fields[3]), parseMessage(fields[4]));
             assertThat(formatLine(method, sample)).isEqualTo(line);
         }
+    }
+
+    static List<Method<?, ?>> listProductionMethods() {
+        return Stream.concat(DecoderCatalog.findMethods().stream(), findOutboxMethods())
+                .filter(method -> method.id() < FIRST_TEST_METHOD_ID)
+                .toList();
     }
 
     /** These methods are not constants, so the catalog omits them. */

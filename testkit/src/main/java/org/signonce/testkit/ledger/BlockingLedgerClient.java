@@ -31,10 +31,10 @@ public final class BlockingLedgerClient {
     @FunctionalInterface
     public interface Call<R> extends BiConsumer<LedgerClient, Consumer<CallResult<R>>> {}
 
-    public BlockingLedgerClient(ProductionEnvironment environment, NetworkDirectory directory) {
+    public BlockingLedgerClient(ProductionEnvironment environment, NetworkDirectory directory, SigningKey readerKey) {
         this.environment = environment;
         this.directory = directory;
-        this.client = new LedgerClient(environment, directory, RETRY_TIMEOUT);
+        this.client = new LedgerClient(environment, directory, RETRY_TIMEOUT).setReaderKey(() -> readerKey);
     }
 
     public NetworkDirectory getDirectory() {

@@ -56,7 +56,10 @@ public final class RunContext implements AutoCloseable {
         this.options = options;
         this.cluster = cluster;
         this.directory = cluster.getDeployment().readNetworkDirectory();
-        this.ledger = new BlockingLedgerClient(createEnvironment("ledger-client"), directory);
+        this.ledger = new BlockingLedgerClient(
+                createEnvironment("ledger-client"),
+                directory,
+                cluster.getDeployment().readIssuerKey());
         this.funder = new BulkLockFunder(ledger, cluster.getDeployment().readIssuerKey());
         this.merchants = new Merchants(
                 directory.parameters().networkId(),

@@ -8,7 +8,7 @@ import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 
-/** The public methods of a guarantor node. */
+/** The external methods of a guarantor node. */
 public final class GuarantorMethods {
     /** Asks the primary of a shard to vote. Idempotent: the same spend gets a vote again while its record is exact. */
     public static final Method<VoteRequest, VoteResponse> VOTE = new Method<>(

@@ -16,7 +16,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 
-/** The public methods of a ledger partition. Every answer reflects only durable state. */
+/** The external methods of a ledger partition. Every answer reflects only durable state. */
 public final class LedgerMethods {
     /** The most certificates or operations in one submission. */
     public static final int MAX_ITEMS = CertificateBundle.MAX_CERTIFICATES;

@@ -1,0 +1,38 @@
+package org.signonce.runtime.access;
+
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.api.ledger.AcquirerStatus;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** The ledger state on which access decisions depend. Used on the event loop. */
+public interface LedgerFacts {
+    /** The facts of a node that is not a ledger primary. */
+    LedgerFacts NONE = new LedgerFacts() {};
+
+    /** Returns false while the state is incomplete, so that a refusal could be wrong. */
+    default boolean isRecovered() {
+        return true;
+    }
+
+    default Collection<Committee> listCommittees() {
+        return List.of();
+    }
+
+    default List<OperatorRecord> listJoinedOperators() {
+        return List.of();
+    }
+
+    /** Takes an identity key, or a current or earlier reversal key. */
+    default @Nullable AcquirerStatus findAcquirer(PublicKey key) {
+        return null;
+    }
+
+    /** Returns whether {@code key} is, or was, a key of the acquirer of {@code account}. */
+    default boolean isAcquirerKey(PublicKey key, PublicKey account) {
+        return false;
+    }
+}

@@ -1,0 +1,274 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.AccessPolicy;
+import org.signonce.protocol.access.AccessTable;
+import org.signonce.protocol.access.SignedQuery;
+import org.signonce.protocol.api.gateway.AdvisedPayments;
+import org.signonce.protocol.api.gateway.CompletionRequest;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.NamedReversal;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.RefundRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.MarkRequest;
+import org.signonce.protocol.api.guarantor.OffsetRequest;
+import org.signonce.protocol.api.guarantor.RecordQuery;
+import org.signonce.protocol.api.guarantor.ReversalProof;
+import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockReference;
+import org.signonce.protocol.api.ledger.MovementQuery;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendFeedCursor;
+import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.api.watchtower.FeedCursor;
+import org.signonce.protocol.api.watchtower.FeedQuery;
+import org.signonce.protocol.api.watchtower.VoteReport;
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.access.QuerySigner;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+
+/** Calls every method with the network file, one merchant's API key, one received payment and a key of its own. */
+final class AccessProbe implements AutoCloseable {
+    /** Their answers name no key and change with time alone. */
+    private static final Set<Method<?, ?>> CLOCK_METHODS = Set.of(
+            AccessMethods.GET_CHALLENGE,
+            LedgerMethods.GET_TIME,
+            LedgerMethods.GET_STATUS,
+            LedgerMethods.GET_BATCH,
+            GatewayMethods.GET_TIME_BOUND);
+
+    private final NetworkDirectory network;
+    private final NetworkId networkId;
+    private final GatewayCredential credential;
+    private final Payment received;
+    private final SigningKey ownKey = ClusterExtension.generateKey();
+    private final ProductionEnvironment environment;
+    private final QuerySigner signer;
+    private final Map<String, String> answersByCall = new TreeMap<>();
+    private final Set<Method<?, ?>> calledMethods = new HashSet<>();
+
+    AccessProbe(NetworkDirectory network, GatewayCredential credential, Payment received) {
+        this.network = network;
+        this.networkId = network.parameters().networkId();
+        this.credential = credential;
+        this.received = received;
+        environment = ProductionEnvironment.builder("merchant", network).build();
+        signer = new QuerySigner(environment, networkId);
+        signer.setReaderKey(() -> ownKey);
+    }
+
+    /**
+     * Returns the answers without their heights, by method name and call number.
+     *
+     * @param guess a correct guess of the shopper's next spend, which lacks only the shopper's signature
+     */
+    Map<String, String> callEveryMethod(Spend guess) throws Exception {
+        answersByCall.clear();
+        Spend toSelf = new Spend(
+                networkId,
+                guess.owner(),
+                guess.committeeId(),
+                guess.inputs(),
+                received.spend().payee(),
+                guess.paymentId());
+        Spend asOwner = new Spend(
+                networkId,
+                ownKey.getPublicKey(),
+                guess.committeeId(),
+                guess.inputs(),
+                received.spend().payee(),
+                guess.paymentId());
+        for (Spend spend : List.of(guess, toSelf, asOwner)) {
+            Payment forged = new Payment(new SignedSpend(spend, ownKey.sign(spend.id())), received.locks());
+            submitForgery(forged);
+            queryPayment(forged);
+        }
+        queryPayment(received);
+        queryAccount(guess.owner());
+        queryAccount(guess.payee().key());
+        queryLock();
+        queryNetwork();
+        assertThat(calledMethods).containsExactlyInAnyOrderElementsOf(AccessTable.listMethods());
+        return new TreeMap<>(answersByCall);
+    }
+
+    private void queryPayment(Payment payment) throws Exception {
+        List<Spend> spends = List.of(payment.spend());
+        callMethod(LedgerMethods.GET_SPEND_STATUSES, spends);
+        callMethod(LedgerMethods.GET_SPEND_DETAILS, spends);
+        callMethod(LedgerMethods.PROVE_REVERSALS, spends);
+        callMethod(LedgerMethods.FIND_CONFLICTS, spends);
+        callMethod(GatewayMethods.GET_PAYMENT_STATUS, List.of(new StatusRequest(credential, payment.spend())));
+        callMethod(GatewayMethods.COMPLETE_SPENDS, List.of(new CompletionRequest(payment.signedSpend(), List.of())));
+        callMethod(GuarantorMethods.VOTE, new VoteRequest(Integer.MAX_VALUE, List.of(payment)));
+    }
+
+    private void submitForgery(Payment payment) throws Exception {
+        Spend spend = payment.spend();
+        var requests = List.of(PaymentRequest.ofTerminal(credential, payment, spend.amount(), 20_000));
+        // First, because the reversal changes the later answers for the same spend.
+        callMethod(
+                GatewayMethods.REVERSE_PAYMENTS,
+                List.of(NamedReversal.ofCheckedSpend(new ReversalRequest(credential, payment), false)));
+        callMethod(GatewayMethods.SUBMIT_PAYMENTS, requests);
+        callMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, new AdvisedPayments(requests, 100));
+        callMethod(GatewayMethods.REFUND_PAYMENTS, List.of(new RefundRequest(credential, spend, 1, 1)));
+        callMethod(
+                GuarantorMethods.MARK_REVERSED,
+                new MarkRequest(
+                        new VoteRequest(Integer.MAX_VALUE, List.of(payment)),
+                        ReversalProof.signAll(networkId, List.of(spend.id()), ownKey)));
+
+        Vote vote = Vote.sign(networkId, spend.id(), ownKey);
+        byte[] bundle = new CertificateBundle(List.of(new Certificate(payment.signedSpend(), List.of(vote)))).encode();
+        var evidence = new Evidence(spend, vote, received.spend(), Vote.sign(networkId, received.id(), ownKey));
+        callMethod(LedgerMethods.SUBMIT_CERTIFICATES, bundle);
+        callMethod(WatchtowerMethods.REPORT_VOTES, new VoteReport(true, bundle));
+        callMethod(LedgerMethods.SUBMIT_EVIDENCE, evidence.encode());
+        callMethod(WatchtowerMethods.SUBMIT_EVIDENCE, evidence);
+        callMethod(
+                LedgerMethods.SUBMIT_OPERATIONS,
+                SignedOperation.LIST_CODEC.encode(Stream.<Operation>of(
+                                new Operation.Reverse(spend),
+                                new Operation.Refund(spend, 1),
+                                new Operation.Reclaim(
+                                        spend.committeeId(),
+                                        spend.inputs().getFirst().lockId()))
+                        .map(operation -> SignedOperation.sign(networkId, operation, 1, ownKey))
+                        .toList()));
+    }
+
+    private void queryAccount(PublicKey account) throws Exception {
+        callMethod(LedgerMethods.GET_ACCOUNT, account);
+        callMethod(LedgerMethods.GET_ACCOUNT_DETAILS, account);
+        callMethod(LedgerMethods.GET_CLAIM_TOTALS, account);
+        callMethod(LedgerMethods.GET_MOVEMENTS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));
+        callMethod(LedgerMethods.GET_OWNER_LOCKS, new OwnerLocksRequest(0, account, null));
+        callMethod(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, new ReversalKeyQuery(account, null, 10));
+        callMethod(LedgerMethods.GET_ACQUIRER, account);
+        callMethod(LedgerMethods.GET_BOND, account);
+        callMethod(LedgerMethods.GET_BOND_DETAILS, account);
+        callMethod(
+                AccessMethods.RUN_SIGNED_QUERY,
+                new SignedQuery(
+                        account,
+                        Hash.ZERO,
+                        LedgerMethods.GET_ACCOUNT.id(),
+                        account.encode(),
+                        List.of(),
+                        received.signedSpend().signature()));
+    }
+
+    private void queryLock() throws Exception {
+        long partitionKey = received.spend().partitionKey();
+        Hash lockId = received.spend().inputs().getFirst().lockId();
+        var references = List.of(new LockReference(partitionKey, lockId.word0(), lockId.word1()));
+        callMethod(LedgerMethods.GET_LOCK, lockId);
+        callMethod(LedgerMethods.GET_SPENT_RANGES, references);
+        callMethod(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, references);
+        callMethod(GuarantorMethods.GET_OFFSETS, new OffsetRequest(partitionKey, List.of(lockId)));
+        callMethod(
+                GuarantorMethods.GET_RECORDS,
+                new RecordQuery(partitionKey, List.of(new Input(lockId, 0, Integer.MAX_VALUE))));
+    }
+
+    private void queryNetwork() throws Exception {
+        callMethod(AccessMethods.GET_CHALLENGE, Empty.INSTANCE);
+        callMethod(AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE);
+        callMethod(AccessMethods.SET_ACCESS_POLICY, new AccessPolicy(1_000, false, List.of(), List.of()));
+        callMethod(GuarantorMethods.GET_ROUTING_TABLE, Empty.INSTANCE);
+        callMethod(LedgerMethods.GET_TIME, Hash.ZERO);
+        callMethod(LedgerMethods.GET_STATUS, 0L);
+        callMethod(LedgerMethods.GET_BATCH, 1L);
+        callMethod(LedgerMethods.EXPORT_BATCH, new PageRequest(1, 0));
+        callMethod(LedgerMethods.GET_LOCK_IDS, new PageRequest(1, 0));
+        callMethod(LedgerMethods.GET_EARLY_REVERSALS, new PageRequest(1, 0));
+        callMethod(LedgerMethods.GET_REGISTRY, Empty.INSTANCE);
+        callMethod(LedgerMethods.GET_REGISTRY_DETAILS, Empty.INSTANCE);
+        callMethod(LedgerMethods.GET_POLICY, Empty.INSTANCE);
+        callMethod(LedgerMethods.POLL_EVIDENCE, 0L);
+        callMethod(
+                SpendFeedMethods.READ_SPEND_FEED,
+                new SpendFeedQuery(
+                        network.operators().getFirst().key(),
+                        KeyRange.ALL,
+                        SpendFeedCursor.of(SpendFeedPosition.START)));
+        callMethod(GatewayMethods.GET_TIME_BOUND, Empty.INSTANCE);
+        callMethod(WatchtowerMethods.READ_FEED, new FeedQuery(FeedCursor.START, false, 0));
+    }
+
+    /** Calls anonymously, and with a proof of {@code ownKey} and the received locks if the server demands a proof. */
+    private <Q, R> void callMethod(Method<Q, R> method, Q request) throws Exception {
+        calledMethods.add(method);
+        String callName = method.name() + " " + answersByCall.size();
+        List<Lock> locks = received.locks().stream().map(ProvenLock::lock).toList();
+        ClusterExtension.waitUntil(callName + " has a final answer", () -> {
+            String answer = environment
+                    .<CallResult<R>>await(callback -> signer.sendQuery(
+                            findServer(method),
+                            EncodedRequest.of(method, request),
+                            locks,
+                            ClusterExtension.TIMEOUT,
+                            callback))
+                    .toString();
+            answersByCall.put(
+                    callName,
+                    CLOCK_METHODS.contains(method) ? "" : answer.replaceAll("(?i)(height|signature|percent)=\\w+", ""));
+            return Stream.of("UNAVAILABLE", "OVERLOADED", "IN_PROGRESS").noneMatch(answer::contains);
+        });
+    }
+
+    private Endpoint findServer(Method<?, ?> method) {
+        return switch (method.name().substring(0, method.name().indexOf('.'))) {
+            case "guarantor" -> network.operators().getFirst().seedEndpoints().getFirst();
+            case "gateway" -> network.gatewayGroups().getFirst().members().getFirst();
+            case "watchtower" -> network.watchtowerGroups().getFirst().members().getFirst();
+            default -> network.ledgerPartitions().getFirst().primary();
+        };
+    }
+
+    @Override
+    public void close() {
+        environment.close();
+    }
+}

@@ -1,0 +1,260 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.signonce.systemtests.ClusterExtension.TIMEOUT;
+import static org.signonce.systemtests.ClusterExtension.generateKey;
+import static org.signonce.systemtests.ClusterExtension.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.signonce.cli.common.ExitCode;
+import org.signonce.client.Ledger;
+import org.signonce.client.Wallet;
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.NodeProbe;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.rpc.CallResult;
+
+/** What each party can read from a new network of real processes. */
+class PrivacySystemTest {
+    @RegisterExtension
+    static final ClusterExtension CLUSTER =
+            new ClusterExtension(ClusterExtension.createSmallTopology().build());
+
+    @Test
+    void noAnswerToAMerchantDependsOnWhatItsShopperDoesElsewhere() throws Exception {
+        var merchant = new HttpMerchant(CLUSTER);
+        var competitor = new HttpMerchant(CLUSTER);
+        Wallet wallet = CLUSTER.createFundedWallet(10_000);
+        Payment received = merchant.signPayment(wallet, 280);
+        merchant.acceptPayment(received);
+        CLUSTER.getLedger().awaitConfirmed(received.spend(), TIMEOUT);
+        Payment next = competitor.signPayment(wallet, 1_234);
+        var probe = CLUSTER.closeAfterTest(new AccessProbe(CLUSTER.getNetwork(), merchant.credential, received));
+        Map<String, String> answersBefore = probe.callEveryMethod(next.spend());
+
+        String nextPath = competitor.acceptPayment(next);
+        CLUSTER.issueFunds(wallet.getPublicKey(), 7_777);
+        wallet.fund(7_000);
+        wallet.awaitPendingFunds(TIMEOUT);
+        CLUSTER.getLedger().awaitConfirmed(next.spend(), TIMEOUT);
+
+        assertThat(probe.callEveryMethod(next.spend())).containsExactlyInAnyOrderEntriesOf(answersBefore);
+        assertThat(Stream.of(
+                        "export_batch",
+                        "get_lock_ids",
+                        "get_early_reversals",
+                        "get_reversal_key_accounts",
+                        "get_closed_lock_numbers",
+                        "get_claim_totals",
+                        "set_access_policy"))
+                .allSatisfy(name -> assertThat(joinAnswers(answersBefore, "ledger." + name))
+                        .contains("FORBIDDEN")
+                        .doesNotContain("Success"));
+        assertThat(merchant.call(nextPath, null).status()).isBetween(400, 499);
+        assertThat(merchant.get("/v1/payments").get("payments")).hasSize(1);
+        assertThat(merchant.get("/v1/settlement").get("balance").asLong()).isEqualTo(280);
+        for (NodeSpec node : CLUSTER.getDeployment().nodes()) {
+            assertThat(NodeProbe.fetchPage(node, "/status") + NodeProbe.fetchPage(node, "/metrics"))
+                    .doesNotContain(
+                            wallet.getPublicKey().toString(),
+                            competitor.key.getPublicKey().toString());
+        }
+
+        // The same calls reveal all of it on a public network, so the comparison above can fail.
+        setMode("public");
+        try {
+            Map<String, String> publicAnswers = probe.callEveryMethod(next.spend());
+            assertThat(joinAnswers(publicAnswers, "ledger.get_account")).contains("balance=777", "balance=1234");
+            assertThat(joinAnswers(publicAnswers, "ledger.get_lock")).contains("spentAmount=1514");
+            assertThat(joinAnswers(publicAnswers, "guarantor.get_offsets")).contains("1514");
+            assertThat(joinAnswers(publicAnswers, "ledger.set_access_policy")).contains("FORBIDDEN");
+            assertThat(CLUSTER.runCommand("cluster", "status").stdout()).contains("The network is public");
+        } finally {
+            setMode("private");
+        }
+    }
+
+    /** Only the guarantors know the first payment, so the restored wallet must have read their records. */
+    @Test
+    void restoredWalletReadsItsLocksAndItsUnsettledSpends() throws Exception {
+        var merchant = new HttpMerchant(CLUSTER);
+        SigningKey ownerKey = generateKey();
+        Payment unsettled = merchant.signPayment(CLUSTER.createFundedWallet(ownerKey, 1_000), 280);
+        for (String operator : CLUSTER.getDeployment().listOperatorNames()) {
+            try (var voter = new VoteProbe(CLUSTER.getNetwork(), operator)) {
+                assertThat(voter.requestFinalAnswers(List.of(unsettled))).containsExactly(VoteProbe.VOTED);
+            }
+        }
+
+        Wallet restored = CLUSTER.closeAfterTest(Wallet.create(
+                CLUSTER.getNetwork(),
+                CLUSTER.createDirectory("restored"),
+                ownerKey,
+                WalletConfig.DEFAULT.withAutomaticMaintenance(false)));
+
+        assertThat(restored.synchronize().spendable()).isEqualTo(720);
+        merchant.acceptPayment(merchant.signPayment(restored, 720));
+    }
+
+    @Test
+    void acquirerReadsOnlyItsOwnMerchantsAndNoSpentAmount() throws Exception {
+        var merchant = new HttpMerchant(CLUSTER);
+        Payment payment = merchant.signPayment(CLUSTER.createFundedWallet(1_000), 280);
+        Spend spend = payment.spend();
+        merchant.acceptPayment(payment);
+        SigningKey reversalKey = CLUSTER.getDeployment().readReversalKey();
+        Ledger acquirer = connectReader(reversalKey);
+
+        acquirer.awaitConfirmed(spend, TIMEOUT);
+        assertThat(acquirer.getAccount(spend.payee().key()).balance()).isEqualTo(280);
+        assertThat(connectReader(merchant.key).getSpendStatus(spend).isConfirmed())
+                .isTrue();
+        assertForbidden(() -> acquirer.getAccount(spend.owner()));
+        SigningKey foreignMerchant = generateKey();
+        SigningKey foreignReversalKey = generateKey();
+        acquirer.awaitConfirmed(
+                acquirer.apply(new Operation.RegisterReversalKey(foreignReversalKey.getPublicKey()), foreignMerchant)
+                        .height(),
+                TIMEOUT);
+        assertForbidden(() -> acquirer.getAccount(foreignMerchant.getPublicKey()));
+        assertForbidden(() -> connectReader(foreignReversalKey).getSpendStatus(spend));
+        LockStatus lock = callLedgerAs(
+                        Deployment.ACQUIRER_ORGANIZATION,
+                        LedgerMethods.GET_LOCK,
+                        spend.inputs().getFirst().lockId())
+                .getOrThrow();
+        assertThat(lock.getProvenLock()).isEqualTo(payment.locks().getFirst());
+        assertThat(lock.spentAmount()).isZero();
+        assertThat(lock.spentRanges()).isEqualTo(IntervalSet.EMPTY);
+    }
+
+    @Test
+    void auditorReadsUntilItsGrantIsRevokedAndTheGrantSurvivesALostDisk() throws Exception {
+        Path keyFile = CLUSTER.createDirectory("auditor").resolve("auditor.key");
+        String auditorKey = CommandResult.runCommand("access", "create-key", "--key-file", keyFile)
+                .requireSuccess()
+                .stdout()
+                .strip();
+        Ledger auditor = connectReader(KeyFiles.readSigningKey(keyFile));
+        PublicKey account = generateKey().getPublicKey();
+        CLUSTER.issueFunds(account, 5);
+        assertForbidden(() -> auditor.getAccount(account));
+        assertThat(CLUSTER.runCommand("access", "grant-auditor", auditorKey, "--issuer-key", keyFile)
+                        .exitCode())
+                .isEqualTo(ExitCode.REFUSED);
+
+        CLUSTER.runCommand("access", "grant-auditor", auditorKey).requireSuccess();
+        assertThat(auditor.getAccount(account).balance()).isEqualTo(5);
+        CLUSTER.getCluster()
+                .wipeNode(CLUSTER.getDeployment().listNodes(Role.LEDGER).getFirst());
+        CLUSTER.getCluster().startAll(_ -> {});
+        waitUntil(
+                "the new disk has the grant",
+                () -> CLUSTER.runCommand("merchant", "balance", "--merchant", account, "--key-file", keyFile)
+                        .stdout()
+                        .contains("balance 5"));
+
+        CLUSTER.runCommand("access", "revoke-auditor", auditorKey).requireSuccess();
+        assertForbidden(() -> auditor.getAccount(account));
+    }
+
+    @Test
+    void watchtowerLooksUpConflictsOnlyWithAGrant() {
+        String name =
+                CLUSTER.getDeployment().listNodes(Role.WATCHTOWER).getFirst().organization();
+        assertThat(callLedgerAs(name, LedgerMethods.FIND_CONFLICTS, List.of())).isInstanceOf(CallResult.Success.class);
+        assertThat(callLedgerAs(name, LedgerMethods.EXPORT_BATCH, new PageRequest(0, 0)))
+                .asString()
+                .contains("UNAUTHENTICATED");
+
+        CLUSTER.runCommand("access", "revoke-watchtower", name).requireSuccess();
+        assertThat(callLedgerAs(name, LedgerMethods.FIND_CONFLICTS, List.of()))
+                .asString()
+                .contains("UNAUTHENTICATED");
+
+        CLUSTER.runCommand("access", "grant-watchtower", name).requireSuccess();
+        assertThat(callLedgerAs(name, LedgerMethods.FIND_CONFLICTS, List.of())).isInstanceOf(CallResult.Success.class);
+    }
+
+    /** Data directories of the previous release hold no policy. */
+    @Test
+    void upgradedNetworkIsPublicUntilTheIssuerMakesItPrivate() throws Exception {
+        CLUSTER.getCluster().killNodes(CLUSTER.getDeployment().nodes());
+        try (Stream<Path> files = Files.walk(CLUSTER.getDeployment().getNodesDirectory())) {
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("access-policy"))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+        CLUSTER.getCluster().startAll(_ -> {});
+        Ledger anonymous = CLUSTER.closeAfterTest(Ledger.connect(CLUSTER.getNetwork()));
+        PublicKey account = generateKey().getPublicKey();
+        assertThat(anonymous.getAccount(account).balance()).isZero();
+        assertThat(CLUSTER.runCommand("access", "show").stdout()).contains("public");
+
+        setMode("private");
+
+        assertThatThrownBy(() -> anonymous.getAccount(account)).hasMessageContaining("requires the key");
+    }
+
+    private static <Q, R> CallResult<R> callLedgerAs(String organization, Method<Q, R> method, Q request) {
+        try (ProductionEnvironment environment = ProductionEnvironment.builder(organization, CLUSTER.getNetwork())
+                .setIdentity(CLUSTER.getDeployment().readAdminIdentity(organization))
+                .build()) {
+            return environment.await(callback -> environment
+                    .getNetwork()
+                    .call(CLUSTER.getNetwork().listLedgerNodes().getFirst(), method, request, TIMEOUT, callback));
+        }
+    }
+
+    private static Ledger connectReader(SigningKey key) {
+        return CLUSTER.closeAfterTest(Ledger.connect(CLUSTER.getNetwork(), key));
+    }
+
+    private static void assertForbidden(ThrowingCallable query) {
+        assertThatThrownBy(query)
+                .isInstanceOfSatisfying(
+                        CallFailedException.class,
+                        exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.FORBIDDEN));
+    }
+
+    private static void setMode(String mode) throws Exception {
+        CLUSTER.runCommand("access", "set-mode", mode).requireSuccess();
+        waitUntil(
+                "every node is " + mode,
+                () -> CLUSTER.getDeployment().nodes().stream()
+                        .allMatch(node -> mode.equals(NodeProbe.fetchAccess(node))));
+    }
+
+    private static String joinAnswers(Map<String, String> answersByCall, String methodName) {
+        return answersByCall.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(methodName + " "))
+                .map(Map.Entry::getValue)
+                .collect(Collectors.joining("\n"));
+    }
+}
