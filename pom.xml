@@ -103,6 +103,11 @@
         <artifactId>RoaringBitmap</artifactId>
         <version>1.6.30</version>
       </dependency>
+      <dependency>
+        <groupId>org.rocksdb</groupId>
+        <artifactId>rocksdbjni</artifactId>
+        <version>11.8.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

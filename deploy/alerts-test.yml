@@ -45,3 +45,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="CommitteeUnderbonded"}', value: 1}
           - {labels: '{alertname="NoActiveCommittee"}', value: 1}
+  - name: a failing archive and lasting damage alert
+    interval: 1m
+    input_series:
+      - {series: signonce_ready, values: "1x15"}
+      - {series: signonce_ledger_archive_failing, values: "0x4 1x10"}
+      - {series: signonce_storage_damaged_files, values: "0x4 1x10"}
+      - {series: signonce_storage_damage_total, values: "0x4 1x10"}
+    promql_expr_test:
+      - expr: count(ALERTS)
+        eval_time: 4m
+        exp_samples: []
+      - expr: sum by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LedgerArchiveFailing"}', value: 1}
+          - {labels: '{alertname="StorageDamaged"}', value: 1}
+          - {labels: '{alertname="StorageDamageFound"}', value: 1}

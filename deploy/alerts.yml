@@ -70,6 +70,20 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot issue receipts.", runbook: "The ledger is stalled"}
+      - alert: LedgerArchiveFailing
+        expr: signonce_ledger_archive_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The archive of {{ $labels.instance }} is absent or full.", runbook: "The ledger's archive fails"}
+      - alert: StorageDamaged
+        expr: signonce_storage_damaged_files > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot repair a damaged file.", runbook: "Stored data is damaged"}
+      - alert: StorageDamageFound
+        expr: signonce_storage_damage_total > 0 unless signonce_storage_damage_total == signonce_storage_damage_total offset 1d
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found a damaged file in the last day.", runbook: "Stored data is damaged"}
       - alert: EquivocationEvidence
         expr: delta(signonce_watchtower_evidence[15m]) > 0
         labels: {severity: critical}

@@ -19,6 +19,10 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.signonce</groupId>
       <artifactId>signonce-protocol</artifactId>
       <version>${project.version}</version>

@@ -3,6 +3,7 @@ package org.signonce.cli;
 import java.nio.file.Path;
 import org.signonce.cli.cluster.AccessCommand;
 import org.signonce.cli.cluster.AcquirerCommand;
+import org.signonce.cli.cluster.ArchiveCommand;
 import org.signonce.cli.cluster.BondCommand;
 import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.CommitteeCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.ScopeType;
             BondCommand.class,
             PolicyCommand.class,
             AccessCommand.class,
+            ArchiveCommand.class,
             VersionCommand.class,
         },
         footer = {

@@ -35,6 +35,7 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.Storage;
 
@@ -51,6 +52,7 @@ public final class GatewayNode implements Node {
     private final TokenAuthority tokens;
     private final int groupIndex;
     private @Nullable Components components;
+    private @Nullable StorageScrubber scrubber;
 
     private record Components(
             Receiver receiver,
@@ -179,6 +181,12 @@ public final class GatewayNode implements Node {
         certificateOutbox.start(
                 new CertificateSubmitter(environment, directory, ledger, certificateOutbox, recentSpends));
         reversalService.start();
+        scrubber = new StorageScrubber(environment, (name, position) -> {
+            certificateOutbox.repairLog(name, position);
+            completionOutbox.repairLog(name, position);
+            recentSpends.repairLog(name, position);
+        });
+        scrubber.start();
         Outbox.refuseRetiredMethods(environment.getNetwork());
         receiver.start();
         directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
@@ -262,6 +270,9 @@ public final class GatewayNode implements Node {
             status.put("backlog_age_millis", components.certificates.getBacklogAgeMillis());
             status.put("convicted_operators", components.receiver.getRegistry().listConvictedOperators());
             components.receiver.getTimeBound().getBoundMillis().ifPresent(ms -> status.put("time_bound_millis", ms));
+        }
+        if (scrubber != null) {
+            status.put("damaged_files", scrubber.getDamagedFiles());
         }
         return status;
     }

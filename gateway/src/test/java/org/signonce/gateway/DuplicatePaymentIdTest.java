@@ -17,6 +17,8 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** A payment ID is charged once in a group. */
 class DuplicatePaymentIdTest {
@@ -44,6 +46,27 @@ class DuplicatePaymentIdTest {
                     .isEqualTo(PaymentOutcome.ACCEPTED);
         }
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
+    }
+
+    @Test
+    void paymentIdOutlastsDamageToEveryFileOfEveryRunningGateway() {
+        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+        for (SimulatedMachine machine : fixture.gatewayMachines) {
+            SimulatedDisk disk = machine.getDisk();
+            disk.listFiles().forEach(name -> disk.corruptByte(name, Math.min(48, disk.getFileSize(name) - 1)));
+        }
+
+        fixture.simulation.runFor(Duration.ofSeconds(70));
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+        for (int index = 0; index < 3; index++) {
+            fixture.restartGateway(index, false);
+        }
+        fixture.awaitReady();
+
+        assertThat(fixture.submitPayment(second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
     }
 
     @Test

@@ -25,6 +25,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.storage.Storage;
 
@@ -49,6 +50,7 @@ public final class GuarantorNode implements Node {
     private final SigningKey operatorKey;
     private final ShardMapStore mapStore;
     private @Nullable Components components;
+    private @Nullable StorageScrubber scrubber;
 
     public GuarantorNode(
             Environment environment,
@@ -87,6 +89,8 @@ public final class GuarantorNode implements Node {
         new ExpiryService(environment, config, directory, store, replicas, formatGate).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);
         checkpointer.start();
+        scrubber = new StorageScrubber(environment, (_, position) -> checkpointer.repairLog(position));
+        scrubber.start();
         components = new Components(store, replicas, follower, votes, checkpointer);
         registerGauges(store, replicas);
         mapStore.subscribe(replicas::applyMap);
@@ -113,6 +117,9 @@ public final class GuarantorNode implements Node {
             status.put("closed_lock_count", components.store().getTable().getClosedLockCount());
             status.put("log_bytes", components.store().getLogBytes());
             status.put("replicas", nodeStatus.replicas());
+        }
+        if (scrubber != null) {
+            status.put("damaged_files", scrubber.getDamagedFiles());
         }
         return status;
     }

@@ -3,6 +3,7 @@ package org.signonce.ledger;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.BlockFile;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Operation;
@@ -14,13 +15,15 @@ import org.signonce.protocol.api.ledger.Operation;
  *     more than the accept margin, within which every accepted certificate reaches the ledger. Only partition 0 uses it.
  * @param maxBacklogBytes submissions are refused as overloaded while this many bytes wait for a receipt
  * @param snapshotIntervalBytes the least log growth between snapshots; a larger state raises it to its own size
- * @param indexBucketCount the buckets, at 8 bytes each, of the on-disk index of operations and closed locks; a change
- *     takes effect when the state is rebuilt from the log
+ * @param indexBucketCount has no effect; configurations of earlier releases may contain it
  * @param reversalWindowMillis the least ledger time for which a payment stays reserved in its payee's account; by
  *     default the accept margin. A change applies to the payments of later batches.
  * @param genesisMinBond the minimum bond of a new network, which the issuer stakes for each genesis operator; 0 is valid.
  *     Only partition 0 uses it, at its first start.
  * @param genesisAcquirers the acquirers that a new network registers. Only partition 0 uses them, at its first start.
+ * @param archiveDirectory an existing directory for old history; a relative path starts at the data directory
+ * @param localHistoryBytes how much of the log, and of each derived stream, stays out of the archive
+ * @param archiveFileBytes the size of the files of history on a new disk
  */
 public record LedgerConfig(
         long claimWindowMillis,
@@ -29,7 +32,10 @@ public record LedgerConfig(
         int indexBucketCount,
         long reversalWindowMillis,
         @Nullable Long genesisMinBond,
-        @Nullable List<Operation.RegisterAcquirer> genesisAcquirers) {
+        @Nullable List<Operation.RegisterAcquirer> genesisAcquirers,
+        @Nullable String archiveDirectory,
+        long localHistoryBytes,
+        long archiveFileBytes) {
     public static final long DEFAULT_GENESIS_MIN_BOND = 1_000_000;
 
     /** Keeps the stakes of all genesis operators far below the limit of the money supply. */
@@ -43,16 +49,22 @@ public record LedgerConfig(
         Arguments.requireNonNegative("claim_window_millis", claimWindowMillis);
         Arguments.requireNonNegative("max_backlog_bytes", maxBacklogBytes);
         Arguments.requireNonNegative("snapshot_interval_bytes", snapshotIntervalBytes);
-        Arguments.requireNonNegative("index_bucket_count", indexBucketCount);
+        Arguments.requireNonNegative("local_history_bytes", localHistoryBytes);
+        Arguments.requireInRange("archive_file_bytes", archiveFileBytes, 0, 1 << 30);
+        if (archiveFileBytes % BlockFile.BLOCK_BYTES != 0) {
+            throw new IllegalArgumentException("archive_file_bytes must be a multiple of %d, got %d"
+                    .formatted(BlockFile.BLOCK_BYTES, archiveFileBytes));
+        }
         maxBacklogBytes = maxBacklogBytes == 0 ? 16 << 20 : maxBacklogBytes;
         snapshotIntervalBytes = snapshotIntervalBytes == 0 ? 128 << 20 : snapshotIntervalBytes;
-        indexBucketCount = indexBucketCount == 0 ? 1 << 22 : indexBucketCount;
+        localHistoryBytes = localHistoryBytes == 0 ? 4L << 30 : localHistoryBytes;
+        archiveFileBytes = archiveFileBytes == 0 ? 128 << 20 : archiveFileBytes;
     }
 
     /** Selects the default reversal window and minimum bond. */
     public LedgerConfig(
             long claimWindowMillis, long maxBacklogBytes, long snapshotIntervalBytes, int indexBucketCount) {
-        this(claimWindowMillis, maxBacklogBytes, snapshotIntervalBytes, indexBucketCount, 0, null, null);
+        this(claimWindowMillis, maxBacklogBytes, snapshotIntervalBytes, indexBucketCount, 0, null, null, null, 0, 0);
     }
 
     public static LedgerConfig createDefault() {

@@ -65,7 +65,11 @@ final class LedgerMetrics {
                     "log_bytes",
                     "The size of the log",
                     partition -> partition.getLog().getTail().endPosition()),
-            new Gauge("history_bytes", "The size of the history file", Partition::getHistoryBytes),
+            new Gauge("history_bytes", "The size of the history, with its archived part", Partition::getHistoryBytes),
+            new Gauge(
+                    "blocking_lookups",
+                    "Reads of the history for which the event loop has waited",
+                    Partition::getBlockingLookupCount),
             new Gauge(
                     "uncommitted_bytes",
                     "Log bytes that are not yet durable on both nodes",

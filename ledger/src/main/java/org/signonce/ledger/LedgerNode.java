@@ -8,8 +8,11 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogMirror;
 import org.signonce.ledger.log.MirroredLog;
+import org.signonce.ledger.replica.HistoryReplica;
+import org.signonce.ledger.replica.SnapshotFollower;
 import org.signonce.ledger.service.BatchCoordinator;
 import org.signonce.ledger.service.BatchParticipant;
 import org.signonce.ledger.service.ConflictService;
@@ -45,7 +48,9 @@ public final class LedgerNode implements Node {
     private final boolean isPrimary;
     private final PartitionFacts facts = new PartitionFacts();
     private @Nullable Partition partition;
-    private @Nullable LogMirror mirror;
+    private @Nullable StreamStore store;
+    private @Nullable HistoryReplica replica;
+    private @Nullable SnapshotFollower follower;
     private boolean isStopped;
 
     public LedgerNode(
@@ -78,7 +83,7 @@ public final class LedgerNode implements Node {
                 onDurable);
     }
 
-    /** Creates the empty log of a node that lost its disk. It copies the other node's log before it serves. */
+    /** Creates the empty log of a node that lost its disk. It copies the other node's data. */
     public static void initializeReplacement(Storage storage, Runnable onDurable) {
         MirroredLog.create(storage, List.of(), onDurable);
     }
@@ -100,14 +105,35 @@ public final class LedgerNode implements Node {
 
     @Override
     public void start() {
-        if (!isPrimary) {
-            mirror = new LogMirror(environment, routing.directory().parameters().networkId(), partitionIndex);
-            return;
+        NetworkDirectory.LedgerPartition nodes =
+                routing.directory().ledgerPartitions().get(partitionIndex);
+        store = new StreamStore(
+                environment,
+                new StreamStore.Setup(
+                        routing.directory().parameters().networkId(),
+                        partitionIndex,
+                        isPrimary,
+                        isPrimary ? nodes.mirror() : nodes.primary(),
+                        config.archiveDirectory(),
+                        config.archiveFileBytes(),
+                        config.localHistoryBytes()));
+        replica = new HistoryReplica(environment, store);
+        if (isPrimary) {
+            startPrimary(store, replica);
+        } else {
+            follower = new SnapshotFollower(
+                    environment, store, replica, new LogMirror(environment, store, replica::markIncomplete));
+            follower.start();
         }
+    }
+
+    private void startPrimary(StreamStore streams, HistoryReplica history) {
         long hashSeed = environment.getRandom().nextLong();
         Partition started = new Partition(
                 environment,
-                new PartitionState.Setup(routing, partitionIndex, ledgerKey, config.indexBucketCount(), hashSeed),
+                new PartitionState.Setup(routing, partitionIndex, ledgerKey, hashSeed),
+                streams,
+                history,
                 config.snapshotIntervalBytes());
         partition = started;
         SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());
@@ -134,9 +160,11 @@ public final class LedgerNode implements Node {
         });
     }
 
+    /** A node with a new disk serves before it is ready: while it copies the history, the peer must stay up. */
     @Override
     public boolean isReady() {
-        return partition != null ? partition.isAvailable() : mirror != null && mirror.hasCaughtUp();
+        boolean isServing = partition != null ? partition.isAvailable() : follower != null && follower.hasCaughtUp();
+        return isServing && replica != null && replica.isComplete();
     }
 
     @Override
@@ -144,8 +172,9 @@ public final class LedgerNode implements Node {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("partition", partitionIndex);
         status.put("replica", isPrimary ? "primary" : "mirror");
-        if (mirror != null) {
-            status.put("log_bytes", mirror.getDurablePosition());
+        if (store != null && replica != null) {
+            status.put("log_bytes", store.getLog().getDurablePosition());
+            status.putAll(replica.getStatus());
         }
         if (partition != null) {
             status.putAll(LedgerMetrics.describe(partition));
@@ -157,7 +186,7 @@ public final class LedgerNode implements Node {
     @Override
     public void stop(Runnable onStopped) {
         if (partition == null) {
-            onStopped.run();
+            finishStop(onStopped);
             return;
         }
         Cancellable timeout = environment.schedule(STOP_TIMEOUT, () -> finishStop(onStopped));

@@ -35,6 +35,7 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.simulated.SimulatedMachine;
 
 /**
  * Starts rules version 3 on disks that commit e7ea293 wrote. Never regenerate them. They hold:
@@ -84,6 +85,31 @@ class AcquirerActivationTest {
         ledger.apply(new Operation.RotateReversalKey(currentKey.getPublicKey(), newKey.getPublicKey()), identityKey);
         assertThat(Stream.of(settled, tap.spend()).map(spend -> reverseSpend(spend, newKey)))
                 .containsOnly(Outcome.REFUND_DUE);
+    }
+
+    @Test
+    void conversionOfTheHistoryFileSurvivesAPowerLossAtEveryStep() throws IOException {
+        for (int operationCount = 0; operationCount < 45; operationCount++) {
+            loadDisks(operationCount, true);
+            SimulatedMachine primary = ledger.getPrimary(ledger.getPartition(lock));
+            primary.losePowerAfterDiskOperations(operationCount);
+            ledger.machines.forEach(ledger::start);
+            ledger.simulation.runUntil(() -> !primary.isRunning(), Duration.ofMinutes(1));
+            ledger.start(primary);
+            ledger.simulation.runUntil(
+                    () -> {
+                        assertThat(primary.getDisk().getFileSize(SimulatedLedger.SNAPSHOT_FILE))
+                                .as("a replay from genesis empties the snapshot")
+                                .isGreaterThan(1000);
+                        return ledger.isReady(primary);
+                    },
+                    Duration.ofMinutes(1));
+
+            assertThat(primary.getDisk().listFiles()).doesNotContain("ledger-history");
+            ledger.awaitConfirmed(ledger.getSealedHeight() + 4);
+            new ExportAudit(ledger).auditSpendDetails();
+            assertThat(ledger.getBalance(owner)).isEqualTo(20);
+        }
     }
 
     @Test

@@ -124,7 +124,8 @@ class ClaimTest {
     /** Ledger time can run 5% faster than the wall clock by which a gateway meets the accept margin. */
     @Test
     void ownClaimCannotDrainTheBondWithinTheAcceptMarginByDefault() {
-        ledger.config = new LedgerConfig(0, 1 << 20, 4096, 16, ledger.config.reversalWindowMillis(), 0L, null);
+        ledger.config =
+                new LedgerConfig(0, 1 << 20, 4096, 0, ledger.config.reversalWindowMillis(), 0L, null, null, 0, 0);
         ledger.restartAll();
         ledger.postBond(equivocator, 1000);
         settle(lock, 0, 100_000);

@@ -23,6 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
@@ -43,6 +44,7 @@ import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -60,7 +62,8 @@ import org.signonce.runtime.tls.CertificateAuthority;
  *
  * <p>Arguments: a new directory, the lock count, certificates per second, seconds, and the percentage of the traffic
  * that comes from one wallet. {@code -DbundleSize=N} sets the certificates per submission, and {@code
- * -DsettlementOnly=true} skips the later phases.
+ * -DsettlementOnly=true} skips the later phases. With {@code -Dages=true}, the only other argument is the lock count of one round,
+ * and it compares a round after one earlier round with a round after a hundred.
  */
 public final class LedgerBenchmark {
     private static final long INTERVAL_MILLIS = 5000;
@@ -104,6 +107,10 @@ public final class LedgerBenchmark {
     }
 
     public static void main(String[] arguments) throws Exception {
+        if (Boolean.getBoolean("ages")) {
+            compareAges(Files.createDirectory(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
+            return;
+        }
         new LedgerBenchmark(Path.of(arguments[0]))
                 .run(
                         Integer.parseInt(arguments[1]),
@@ -112,17 +119,85 @@ public final class LedgerBenchmark {
                         Integer.parseInt(arguments[4]));
     }
 
-    private void run(int lockCount, int rate, int seconds, int hotPercent) throws InterruptedException {
+    private static void compareAges(Path root, int lockCount) throws IOException {
+        LedgerBenchmark old = new LedgerBenchmark(root.resolve("old"));
+        old.startPair();
+        for (int round = 1; round <= 100; round++) {
+            old.useUpLocks("filling, round " + round, lockCount);
+        }
+        for (int repetition = 0; repetition < 5; repetition++) {
+            LedgerBenchmark young = new LedgerBenchmark(root.resolve("young-" + repetition));
+            young.startPair();
+            young.useUpLocks("filling", lockCount);
+            young.useUpLocks("after 1 round", lockCount);
+            old.useUpLocks("after 100 rounds", lockCount);
+        }
+    }
+
+    /** Funds each lock with an operation of its own, and spends it in five fares. */
+    private void useUpLocks(String name, int lockCount) {
+        submit(List.of(sign(new Operation.Issue(keys.issuerKey.getPublicKey(), lockCount * 1400L), keys.issuerKey)));
+        long fallbackTimeMillis =
+                System.currentTimeMillis() + directory.parameters().lockLifetimeMillis();
+        List<SignedOperation> fundings = IntStream.range(0, lockCount)
+                .parallel()
+                .mapToObj(index ->
+                        new LockOrder(new LockTerms(getOwner(index).getPublicKey(), 0, fallbackTimeMillis), 1400))
+                .map(order -> sign(new Operation.FundLocks(List.of(order)), keys.issuerKey))
+                .toList();
+        activeLockIds.clear();
+        fundings.forEach(funding -> activeLockIds.add(
+                funding.getFundedLocks(keys.networkId).getFirst().computeId(keys.networkId)));
+        List<byte[]> bundles = IntStream.range(0, 5 * lockCount / BUNDLE_SIZE)
+                .parallel()
+                .mapToObj(bundle -> {
+                    int[] fares = IntStream.range(bundle * BUNDLE_SIZE, (bundle + 1) * BUNDLE_SIZE)
+                            .toArray();
+                    return createBundle(
+                                    IntStream.of(fares)
+                                            .map(fare -> fare % lockCount)
+                                            .toArray(),
+                                    IntStream.of(fares)
+                                            .mapToLong(fare -> 280L * (fare / lockCount))
+                                            .toArray())
+                            .encode();
+                })
+                .toList();
+        Phase phase = new Phase();
+        long height = submit(fundings);
+        phase.report(name + ", funding", lockCount);
+        awaitSealed(height);
+        phase = new Phase();
+        for (List<byte[]> window :
+                bundles.stream().gather(Gatherers.windowFixed(50)).toList()) {
+            window.stream()
+                    .map(bundle -> clientEnvironment.<CallResult<Receipt>>submit(
+                            callback -> client.submitBundle(0, bundle, callback)))
+                    .toList()
+                    .forEach(receipt -> assertThat(receipt.join().getOrThrow().decisions())
+                            .allMatch(decision -> decision.outcome() == Outcome.SETTLED));
+        }
+        phase.report(name + ", settlement", 5L * lockCount);
+    }
+
+    /** Returns the primary. */
+    private ProductionEnvironment startPair() {
         NetworkDirectory.LedgerPartition endpoints =
                 directory.ledgerPartitions().getFirst();
         startNode(
                 "mirror",
                 endpoints.mirror(),
                 (storage, onDurable) -> LedgerNode.initialize(storage, directory, endpoints.mirror(), onDurable));
-        ProductionEnvironment primary = startNode(
+        return startNode(
                 "primary",
                 endpoints.primary(),
                 (storage, onDurable) -> LedgerNode.initialize(storage, directory, endpoints.primary(), onDurable));
+    }
+
+    private void run(int lockCount, int rate, int seconds, int hotPercent) throws IOException, InterruptedException {
+        NetworkDirectory.LedgerPartition endpoints =
+                directory.ledgerPartitions().getFirst();
+        ProductionEnvironment primary = startPair();
         Phase phase = new Phase();
         fundLocks(lockCount, System.currentTimeMillis() + directory.parameters().lockLifetimeMillis());
         phase.report("funding", lockCount);
@@ -140,8 +215,13 @@ public final class LedgerBenchmark {
         phase.report("restart", 1);
         expireLocks(Math.min(lockCount, MAX_ACTIVE_LOCKS));
         primary.close();
+        try (Stream<Path> paths = Files.walk(root.resolve("primary"))) {
+            for (Path path : paths.toList().reversed()) {
+                Files.delete(path);
+            }
+        }
         phase = new Phase();
-        startNode("primary-replacement", endpoints.primary(), LedgerNode::initializeReplacement);
+        startNode("primary", endpoints.primary(), LedgerNode::initializeReplacement);
         getSealedHeight();
         phase.report("repair of an empty primary", 1);
     }
@@ -309,7 +389,7 @@ public final class LedgerBenchmark {
 
         void report(String name, long itemCount) {
             System.out.printf(
-                    "%s: %d in %.1f s%n  cpu_us each:", name, itemCount, (System.nanoTime() - startNanos) / 1e9);
+                    "%s: %d in %.2f s%n  cpu_us each:", name, itemCount, (System.nanoTime() - startNanos) / 1e9);
             sampleCpuNanos()
                     .forEach((group, nanos) -> System.out.printf(
                             " %s=%.2f", group, (nanos - initialCpuNanos.getOrDefault(group, 0L)) / 1e3 / itemCount));
@@ -336,7 +416,7 @@ public final class LedgerBenchmark {
         private Map<String, Long> sampleFileBytes() {
             try (Stream<Path> files = Files.list(root.resolve("primary"))) {
                 return files.collect(Collectors.toMap(
-                        file -> file.getFileName().toString().replaceAll("[-.][0-9].*", ""),
+                        file -> file.getFileName().toString().replaceAll("[-.][0-9a-f]{16}.*", ""),
                         file -> file.toFile().length(),
                         Long::sum,
                         TreeMap::new));

@@ -2,12 +2,16 @@ package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -15,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.ledger.history.BlockFile;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
@@ -57,7 +62,7 @@ class RandomFaultsTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void receiptsHoldUnderFaults(long seed) {
+    void receiptsHoldUnderFaults(long seed) throws IOException {
         ledger = new SimulatedLedger(new TestNetwork(1), seed, 1 + (int) (seed % 3), 1 + (int) (seed % 2));
         random = ledger.simulation.getRandom();
         merchant = ledger.createAccount(1000);
@@ -69,6 +74,11 @@ class RandomFaultsTest {
 
         for (int step = 0; step < STEP_COUNT; step++) {
             submitRandomItem();
+            ledger.machines.stream()
+                    .filter(ledger::isReady)
+                    .forEach(machine -> assertThat(
+                                    ledger.getNode(machine).getStatus().getOrDefault("blocking_lookups", 0L))
+                            .isEqualTo(0L));
             if (random.nextInt(8) == 0) {
                 injectFault(pick(ledger.machines));
             }
@@ -86,6 +96,37 @@ class RandomFaultsTest {
             ledger.start(ledger.getPrimary(partition));
         }
         assertReceiptsHold();
+        assertReplayFromGenesisWritesTheSameHistory();
+        assertReceiptsHold();
+    }
+
+    /** Nodes repair each other's history, which is right only if neither restarts nor snapshots affect its bytes. */
+    private void assertReplayFromGenesisWritesTheSameHistory() throws IOException {
+        ledger.awaitReady();
+        ledger.simulation.runFor(Duration.ofSeconds(5));
+        for (SimulatedMachine machine : ledger.machines) {
+            machine.kill();
+            machine.getDisk().delete(SimulatedLedger.SNAPSHOT_FILE);
+        }
+        ledger.machines.forEach(ledger::start);
+        ledger.awaitReady();
+        ledger.simulation.runFor(Duration.ofSeconds(10));
+        for (int partition = 0; partition < ledger.machines.size() / 2; partition++) {
+            SimulatedDisk archive = ledger.getPrimary(partition).getSecondDisk();
+            Map<Long, List<ByteBuffer>> copiesByOffset = new TreeMap<>();
+            for (String fileName : archive.listFiles()) {
+                BlockFile file = BlockFile.parseName(fileName);
+                if (file != null && fileName.startsWith("ledger-history")) {
+                    copiesByOffset
+                            .computeIfAbsent(file.start(), _ -> new ArrayList<>())
+                            .add(ByteBuffer.wrap(file.read(
+                                    archive.open(fileName), file.start(), SimulatedLedger.ARCHIVE_FILE_BYTES)));
+                }
+            }
+            assertThat(copiesByOffset.get(0L)).hasSizeGreaterThan(1);
+            assertThat(copiesByOffset.values())
+                    .allMatch(copies -> Set.copyOf(copies).size() == 1);
+        }
     }
 
     private void submitRandomItem() {
@@ -98,7 +139,8 @@ class RandomFaultsTest {
                 submitOperation(new Operation.Refund(pick(certificates).spend(), 2), merchant);
             case 3 -> submitOperation(new Operation.Transfer(lock.owner(), random.nextLong(1, 900)), merchant);
             case 4 -> submitOperation(new Operation.PostBond(pick(ledger.keys.committee.operators()), 9), merchant);
-            case 5 -> submitCertificate(pick(certificates));
+            case 5 -> submitCertificates(List.of(pick(certificates)));
+            case 6 -> submitBundleOfOneLock(lock);
             default -> {
                 Payee payee = random.nextInt(5) == 0
                         ? new Payee.NewLock(ledger.createTerms(pick(locks).owner(), 30))
@@ -108,21 +150,33 @@ class RandomFaultsTest {
                 if (payee instanceof Payee.Account && random.nextInt(8) == 0) {
                     submitOperation(new Operation.Reverse(certificates.getLast().spend()), merchant);
                 }
-                submitCertificate(certificates.getLast());
+                submitCertificates(List.of(certificates.getLast()));
             }
         }
     }
 
-    private void submitCertificate(Certificate certificate) {
-        pendingCount++;
-        (random.nextBoolean() ? ledger.client : ledger.acquirerClient)
-                .submitCertificates(
-                        List.of(certificate),
-                        result -> recordDecision(
-                                result.map(List::getFirst),
-                                decision -> assertThat(
-                                                certificateReceipts.computeIfAbsent(certificate.id(), _ -> decision))
-                                        .isEqualTo(decision)));
+    /** What the later certificates read depends on the earlier ones. */
+    private void submitBundleOfOneLock(OwnedLock lock) {
+        List<Certificate> bundle = Stream.generate(() -> ledger.certify(
+                        ledger.createSpend(lock, random.nextLong(LOCK_AMOUNT - 4), random.nextLong(1, 4), merchant)))
+                .limit(12)
+                .toList();
+        certificates.addAll(bundle);
+        submitCertificates(bundle);
+    }
+
+    private void submitCertificates(List<Certificate> bundle) {
+        pendingCount += bundle.size();
+        (random.nextBoolean() ? ledger.client : ledger.acquirerClient).submitCertificates(bundle, result -> {
+            for (int index = 0; index < bundle.size(); index++) {
+                Hash spendId = bundle.get(index).id();
+                int position = index;
+                recordDecision(
+                        result.map(decisions -> decisions.get(position)),
+                        decision -> assertThat(certificateReceipts.computeIfAbsent(spendId, _ -> decision))
+                                .isEqualTo(decision));
+            }
+        });
     }
 
     private void submitOperation(Operation operation, SigningKey signer) {
@@ -144,7 +198,7 @@ class RandomFaultsTest {
         if (!machine.isRunning()) {
             return;
         }
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
             case 0 -> machine.kill();
             case 1 -> machine.losePower();
             case 2 -> machine.losePowerAfterDiskOperations(random.nextInt(12));
@@ -155,6 +209,12 @@ class RandomFaultsTest {
                         Duration.ofMillis(random.nextInt(3000)), ledger.simulation.getNetwork()::heal);
             }
             case 5 -> backups.put(machine, machine.getDisk().copyDurable());
+            case 6 -> {
+                machine.getSecondDisk().setFull(true);
+                ledger.simulation.schedule(
+                        Duration.ofMillis(random.nextInt(10_000)),
+                        () -> machine.getSecondDisk().setFull(false));
+            }
             default -> maybeLoseDisk(machine);
         }
     }
@@ -169,6 +229,9 @@ class RandomFaultsTest {
         backups.remove(peer);
         if (backup == null) {
             ledger.destroyDisk(machine);
+            if (random.nextBoolean()) {
+                machine.getSecondDisk().listFiles().forEach(machine.getSecondDisk()::delete);
+            }
         } else {
             machine.losePower();
             machine.replaceDisk(backup);

@@ -68,6 +68,8 @@ final class SimulatedLedger {
     static final long DISTANT_HEIGHT = 2 * LOCK_LIFETIME_BATCHES;
 
     static final String SNAPSHOT_FILE = "ledger-state.snapshot";
+    static final int LOCAL_HISTORY_BYTES = 4096;
+    static final int ARCHIVE_FILE_BYTES = 8192;
     static final int REVERSAL_WINDOW_BATCHES = 8;
     static final int ACCEPT_MARGIN_BATCHES = 100;
 
@@ -151,16 +153,19 @@ final class SimulatedLedger {
         awaitReady();
     }
 
-    /** Frequent snapshots and long index chains exercise the paths that production reaches only after hours. */
+    /** Frequent snapshots and early archiving exercise the paths that production reaches only after hours. */
     static LedgerConfig createConfig(int reversalWindowBatches, long genesisMinBond) {
         return new LedgerConfig(
                 CLAIM_WINDOW_BATCHES * INTERVAL_MILLIS,
                 1 << 20,
                 4096,
-                16,
+                0,
                 reversalWindowBatches * INTERVAL_MILLIS,
                 genesisMinBond,
-                null);
+                null,
+                "archive",
+                LOCAL_HISTORY_BYTES,
+                ARCHIVE_FILE_BYTES);
     }
 
     SimulatedMachine getPrimary(int partition) {

@@ -20,6 +20,7 @@ final class FingerprintLog {
     private final FingerprintTable table;
     private final RecordLog log;
     private long nextSequence;
+    private boolean isRewriting;
 
     /** Opens or creates the log, and adds its entries to {@code table}. */
     FingerprintLog(Environment environment, NetworkId networkId, String logName, FingerprintTable table) {
@@ -50,11 +51,38 @@ final class FingerprintLog {
             FingerprintTable.Page page =
                     table.readPage(nextSequence, Long.MAX_VALUE, FingerprintMessage.MAX_PAGE_ENTRIES);
             nextSequence = page.endSequence();
-            ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
-            FingerprintMessage.writePage(writer, page.keysAndValues());
-            log.append(writer.toByteArray());
+            appendPage(page);
             log.deleteBefore(
                     Math.max(0, log.getDurablePosition() - table.getGenerationCapacity() * MAX_BYTES_PER_ENTRY));
         }
+    }
+
+    /** Replaces the log, which is damaged at {@code position}, with the table. */
+    void rewriteEntries(long position) {
+        if (!isRewriting && position >= log.getStartPosition()) {
+            isRewriting = true;
+            log.closeSegment(position);
+            rewritePage(0, log.getEndPosition());
+        }
+    }
+
+    private void rewritePage(long sequence, long startPosition) {
+        FingerprintTable.Page page = table.readPage(sequence, Long.MAX_VALUE, FingerprintMessage.MAX_PAGE_ENTRIES);
+        boolean isLast = page.endSequence() == table.getEndSequence();
+        appendPage(page);
+        log.awaitDurable(() -> {
+            if (isLast) {
+                log.deleteBefore(startPosition);
+                isRewriting = false;
+            } else {
+                rewritePage(page.endSequence(), startPosition);
+            }
+        });
+    }
+
+    private void appendPage(FingerprintTable.Page page) {
+        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+        FingerprintMessage.writePage(writer, page.keysAndValues());
+        log.append(writer.toByteArray());
     }
 }

@@ -19,6 +19,7 @@ import org.signonce.runtime.Environment;
  * the outbox record. So two spends of one payment ID cannot both be accepted in a group of three. See journal/duplicate-payment-ids.md.
  */
 public final class RecentSpends {
+    private static final String PAYMENT_ID_LOG_NAME = "payment-ids";
     /** Twice this many take 24 MB. */
     private static final int MIN_PAYMENT_IDS = 1 << 19;
 
@@ -43,7 +44,7 @@ public final class RecentSpends {
         this.environment = environment;
         this.membership = membership;
         this.seed = seed;
-        this.paymentIdLog = new FingerprintLog(environment, networkId, "payment-ids", spendsByPaymentId);
+        this.paymentIdLog = new FingerprintLog(environment, networkId, PAYMENT_ID_LOG_NAME, spendsByPaymentId);
         this.replicator = new FingerprintReplicator(environment, membership, List.of(spendsByPaymentId, events));
     }
 
@@ -54,6 +55,12 @@ public final class RecentSpends {
 
     public void flushPaymentIds(Runnable onDurable) {
         paymentIdLog.flushEntries(onDurable);
+    }
+
+    public void repairLog(String name, long position) {
+        if (name.equals(PAYMENT_ID_LOG_NAME)) {
+            paymentIdLog.rewriteEntries(position);
+        }
     }
 
     /** Returns whether another spend to the same payee has been charged for the payment ID of {@code spend}. */

@@ -202,6 +202,13 @@ public final class Outbox {
         store.release(entry);
     }
 
+    /** If {@code name} is this outbox's log, deletes the damaged segment once its records are finished. Peers hold their copies. */
+    public void repairLog(String name, long position) {
+        if (name.equals(kind.getLogName())) {
+            store.retireSegment(position);
+        }
+    }
+
     /** Returns whether there is capacity for a new record and a peer to store its copy. */
     public boolean isWritable() {
         return capacity.hasCapacity() && replicator.isAvailable();

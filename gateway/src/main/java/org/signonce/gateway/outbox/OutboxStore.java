@@ -251,6 +251,14 @@ final class OutboxStore {
         }
     }
 
+    /** Lets a checkpoint delete the segment that holds {@code position}, even if no further record arrives. */
+    void retireSegment(long position) {
+        log.closeSegment(position);
+        if (getRecordCount() == 0) {
+            recordEndPosition = log.getEndPosition();
+        }
+    }
+
     boolean isWriteQueueFull() {
         return log.getPendingBytes() >= MAX_PENDING_BYTES;
     }

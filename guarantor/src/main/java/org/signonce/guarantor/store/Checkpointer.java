@@ -20,6 +20,7 @@ public final class Checkpointer {
     private final LockStore store;
     private final GuarantorConfig config;
     private final Counter checkpointCounter;
+    private long damagedPosition = -1;
     private boolean stopped;
 
     public Checkpointer(Environment environment, LockStore store, GuarantorConfig config) {
@@ -33,13 +34,20 @@ public final class Checkpointer {
     public void start() {
         environment.schedule(CHECK_INTERVAL, () -> {
             long logBytes = store.getLogBytes();
-            if (logBytes > config.checkpointMinLogBytes()
-                    && logBytes > LOG_TO_TABLE_RATIO * store.getTable().estimatePageBytes()) {
+            if (damagedPosition >= store.getLog().getStartPosition()
+                    || (logBytes > config.checkpointMinLogBytes()
+                            && logBytes > LOG_TO_TABLE_RATIO * store.getTable().estimatePageBytes())) {
                 writePage(store.getLog().getEndPosition(), ScanCursor.START);
             } else {
                 start();
             }
         });
+    }
+
+    /** Memory holds the effect of every record, so a checkpoint replaces a damaged one. */
+    public void repairLog(long position) {
+        damagedPosition = Math.max(damagedPosition, position);
+        store.getLog().closeSegment(position);
     }
 
     public void stop() {

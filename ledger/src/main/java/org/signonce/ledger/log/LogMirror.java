@@ -2,13 +2,14 @@ package org.signonce.ledger.log;
 
 import java.util.List;
 import java.util.OptionalLong;
-import org.signonce.protocol.codec.ByteReader;
-import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.ledger.history.StreamStore;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Responder;
+import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.RepairableLog;
 
 /**
  * Keeps the second copy of a partition's log. It stores records without interpreting them.
@@ -17,32 +18,27 @@ import org.signonce.runtime.storage.RecordLog;
  * extend the log after its successor has reconciled.
  */
 public final class LogMirror {
-    /** Holds the position of a recent record, from which a restart finds the tail. */
-    private static final String CHECKPOINT_NAME = "ledger-mirror-checkpoint";
-
-    private static final int CHECKPOINT_VERSION = 1;
-    private static final long CHECKPOINT_INTERVAL_BYTES = 64 << 20;
-
     private final Environment environment;
     private final int partition;
-    private final RecordLog log;
-    private LogTail tail = LogTail.EMPTY;
-    private long checkpointPosition;
+    private final StreamStore store;
+    private final RepairableLog log;
+    private final IoQueue reads;
+    private final Runnable onSkipped;
+    private LogTail tail;
     private boolean hasCaughtUp;
     private OptionalLong sessionToken = OptionalLong.empty();
 
-    /** Recovers the log and serves the primary. */
-    public LogMirror(Environment environment, NetworkId networkId, int partition) {
+    /** Serves the primary. {@code onSkipped} runs whenever the log has skipped records. */
+    public LogMirror(Environment environment, StreamStore store, Runnable onSkipped) {
         this.environment = environment;
-        this.partition = partition;
-        log = environment.getStorage().openLog(MirroredLog.LOG_NAME);
-        checkpointPosition = environment
-                .getStorage()
-                .readSnapshot(CHECKPOINT_NAME)
-                .map(bytes -> decodeCheckpoint(new ByteReader(networkId, bytes)))
-                .filter(position -> position < log.getEndPosition())
-                .orElse(0L);
-        log.replay(checkpointPosition, entry -> tail = LogTail.of(entry));
+        this.store = store;
+        this.onSkipped = onSkipped;
+        partition = store.getSetup().partition();
+        log = store.getLog();
+        reads = environment.getStorage().createIoQueue();
+        RecordLog.Entry lastRecord = log.readLastRecord();
+        tail = lastRecord == null ? LogTail.startAt(log.getEndPosition()) : LogTail.of(lastRecord);
+        environment.getNetwork().register(MirrorMethods.SKIP, (_, request, responder) -> skip(request, responder));
         environment
                 .getNetwork()
                 .register(MirrorMethods.OPEN_SESSION, (_, index, responder) -> openSession(index, responder));
@@ -53,10 +49,6 @@ public final class LogMirror {
     /** Returns whether this process has, at some point, held the primary's whole log. */
     public boolean hasCaughtUp() {
         return hasCaughtUp;
-    }
-
-    public long getDurablePosition() {
-        return log.getDurablePosition();
     }
 
     private void openSession(long requestedPartition, Responder<MirrorMethods.Session> responder) {
@@ -93,31 +85,37 @@ public final class LogMirror {
         log.awaitDurable(() -> {
             hasCaughtUp |= request.isComplete();
             responder.respond(appended.endPosition());
-            maybeWriteCheckpoint(appended.recordPosition());
         });
     }
 
-    private static long decodeCheckpoint(ByteReader reader) {
-        reader.expectVersion("mirror checkpoint", CHECKPOINT_VERSION);
-        return reader.readLong();
-    }
-
-    private void maybeWriteCheckpoint(long recordPosition) {
-        if (recordPosition - checkpointPosition >= CHECKPOINT_INTERVAL_BYTES) {
-            checkpointPosition = recordPosition;
-            byte[] content = new ByteWriter()
-                    .writeByte(CHECKPOINT_VERSION)
-                    .writeLong(recordPosition)
-                    .toByteArray();
-            environment.getStorage().writeSnapshot(CHECKPOINT_NAME, content, () -> {});
+    private void skip(MirrorMethods.Skip request, Responder<Long> responder) {
+        if (!sessionToken.equals(OptionalLong.of(request.token()))) {
+            responder.fail(ErrorCode.UNAVAILABLE, "stale session");
+            return;
         }
+        // Skipping drops the segments, so it pays only if they are smaller than the gap.
+        if (request.position() - log.getEndPosition() > log.getEndPosition() - log.getStartPosition()) {
+            if (!log.trySkipTo(request.position())) {
+                responder.fail(ErrorCode.UNAVAILABLE, "the log has pending changes");
+                return;
+            }
+            tail = LogTail.startAt(request.position());
+            onSkipped.run();
+        }
+        long position = tail.endPosition();
+        log.awaitDurable(() -> responder.respond(position));
     }
 
     private void read(long position, Responder<List<byte[]>> responder) {
-        log.scan(
-                position,
-                MirrorMethods.TRANSFER_BYTES,
-                entries -> responder.respond(
-                        entries.stream().map(RecordLog.Entry::payload).toList()));
+        long toPosition = position + Math.min(MirrorMethods.TRANSFER_BYTES, log.getDurablePosition() - position);
+        store.submit(reads, reader -> reader.readRecords(position, toPosition), result -> {
+            switch (result) {
+                case CallResult.Success<List<RecordLog.Entry>>(List<RecordLog.Entry> entries) ->
+                    responder.respond(
+                            entries.stream().map(RecordLog.Entry::payload).toList());
+                case CallResult.Failure<List<RecordLog.Entry>> failure ->
+                    responder.fail(ErrorCode.UNAVAILABLE, failure.message());
+            }
+        });
     }
 }

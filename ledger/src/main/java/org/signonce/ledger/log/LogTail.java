@@ -19,8 +19,13 @@ public record LogTail(long recordPosition, long endPosition, int checksum) {
                     .writeInt(tail.checksum),
             reader -> new LogTail(reader.readVarint(), reader.readVarint(), reader.readInt()));
 
+    /** Returns the tail of a log that holds no record yet and starts at {@code position}. Any record can follow it. */
+    static LogTail startAt(long position) {
+        return new LogTail(position, position, 0);
+    }
+
     /** Returns the tail of a log that ends with {@code entry}. */
-    static LogTail of(RecordLog.Entry entry) {
+    public static LogTail of(RecordLog.Entry entry) {
         CRC32C checksum = new CRC32C();
         checksum.update(entry.payload());
         return new LogTail(entry.position(), entry.getNextPosition(), (int) checksum.getValue());
@@ -35,10 +40,15 @@ public record LogTail(long recordPosition, long endPosition, int checksum) {
     }
 
     boolean isFollowedBy(byte[] record) {
-        return record.length >= Integer.BYTES && ByteBuffer.wrap(record).getInt() == checksum;
+        return record.length >= Integer.BYTES
+                && (!hasRecord() || ByteBuffer.wrap(record).getInt() == checksum);
     }
 
-    static byte[] extractCommand(byte[] record) {
+    boolean hasRecord() {
+        return recordPosition < endPosition;
+    }
+
+    public static byte[] extractCommand(byte[] record) {
         return Arrays.copyOfRange(record, Integer.BYTES, record.length);
     }
 }

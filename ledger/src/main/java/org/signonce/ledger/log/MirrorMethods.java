@@ -22,6 +22,8 @@ final class MirrorMethods {
     /** @param isComplete whether the records end where the primary's durable log did when it read them */
     record Append(long token, long position, boolean isComplete, List<byte[]> records) {}
 
+    record Skip(long token, long position) {}
+
     private static final Codec<List<byte[]>> RECORDS = new Codec<byte[]>(
                     ByteWriter::writeBytes, reader -> reader.readBytes("record", Network.MAX_MESSAGE_BYTES))
             .toListCodec("record count", MAX_RECORD_COUNT);
@@ -54,6 +56,19 @@ final class MirrorMethods {
     /** Returns the records from a position on. */
     static final Method<Long, List<byte[]>> READ =
             new Method<>(392, "ledger.read_mirror", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, RECORDS);
+
+    /**
+     * Tells a mirror that it has lost committed records, up to the position at least. It may continue its log there and copy
+     * them later. Returns its end position.
+     */
+    static final Method<Skip, Long> SKIP = new Method<>(
+            397,
+            "ledger.skip_mirror_log",
+            Access.SAME_ORGANIZATION,
+            new Codec<>(
+                    (writer, skip) -> writer.writeLong(skip.token()).writeVarint(skip.position()),
+                    reader -> new Skip(reader.readLong(), reader.readVarint())),
+            LedgerMethods.NUMBER_CODEC);
 
     private MirrorMethods() {}
 }

@@ -2,16 +2,23 @@ package org.signonce.ledger.log;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.StreamId;
+import org.signonce.ledger.history.StreamReader;
+import org.signonce.ledger.history.StreamStore;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 import org.slf4j.Logger;
@@ -24,20 +31,24 @@ import org.slf4j.LoggerFactory;
  * the longer one, and halts if neither is a prefix of the other.
  */
 public final class MirroredLog {
-    static final String LOG_NAME = "ledger";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MirroredLog.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
+
     private record Waiter(long position, Runnable onCommitted) {}
 
-    private record Recovery(ObjLongConsumer<byte[]> commandConsumer, Runnable onRecovered) {}
+    private record Recovery(BiConsumer<List<RecordLog.Entry>, Runnable> applier, Runnable onRecovered) {}
 
     private final Environment environment;
     private final int partition;
     private final @Nullable Endpoint mirror;
+    private final StreamStore store;
     private final RecordLog log;
+    private final IoQueue reads;
+    private final LongSupplier snapshotPosition;
     private final Backoff backoff;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final TreeMap<Long, byte[]> unsyncedCommands = new TreeMap<>();
@@ -48,17 +59,21 @@ public final class MirroredLog {
     private boolean isSenderIdle;
     private boolean isMirrorReachable = true;
 
-    public MirroredLog(Environment environment, int partition, @Nullable Endpoint mirror) {
+    /** @param snapshotPosition returns the log position of the newest snapshot, which was committed */
+    public MirroredLog(Environment environment, StreamStore store, LongSupplier snapshotPosition) {
         this.environment = environment;
-        this.partition = partition;
-        this.mirror = mirror;
-        log = environment.getStorage().openLog(LOG_NAME);
+        this.store = store;
+        this.snapshotPosition = snapshotPosition;
+        partition = store.getSetup().partition();
+        mirror = store.getSetup().peer();
+        log = store.getLog();
+        reads = environment.getStorage().createIoQueue();
         backoff = new Backoff(Duration.ofMillis(20), Duration.ofMillis(500), environment.getRandom());
     }
 
     /** Creates the log of a primary or mirror. A replacement for a lost disk passes no commands. */
     public static void create(Storage storage, List<byte[]> commands, Runnable onDurable) {
-        RecordLog created = storage.createLog(LOG_NAME);
+        RecordLog created = storage.createLog(StreamStore.LOG_NAME);
         LogTail createdTail = LogTail.EMPTY;
         for (byte[] command : commands) {
             byte[] record = createdTail.createNextRecord(command);
@@ -67,21 +82,28 @@ public final class MirroredLog {
         created.close(onDurable);
     }
 
-    /** Returns whether {@code prefix} is, or was, the tail of the local log. */
-    public boolean contains(LogTail prefix) {
-        return prefix.endPosition() > 0
-                && prefix.endPosition() <= log.getEndPosition()
-                && prefix.equals(LogTail.of(
-                        new RecordLog.Entry(prefix.recordPosition(), log.readBlocking(prefix.recordPosition()))));
+    /** Returns the durable command at {@code position}. Blocks. */
+    public static byte[] readCommand(StreamReader reader, long position) {
+        return LogTail.extractCommand(reader.readRecord(position));
+    }
+
+    /** Returns whether this node's copy shows that {@code prefix} was never the tail of its log. Blocks. */
+    public static boolean contradicts(StreamReader reader, LogTail prefix) {
+        int length = Math.toIntExact(prefix.endPosition() - prefix.recordPosition());
+        byte[] image = reader.readAvailable(StreamId.LOG, prefix.recordPosition(), length);
+        return prefix.hasRecord()
+                && image.length == length
+                && !prefix.equals(LogTail.of(new RecordLog.Entry(
+                        prefix.recordPosition(), Arrays.copyOfRange(image, RecordLog.RECORD_OVERHEAD_BYTES, length))));
     }
 
     /**
-     * Passes every command after {@code applied}, with its position, to {@code commandConsumer}: first the local ones,
-     * then those that only the mirror holds. Nothing may be appended before {@code onRecovered} runs.
+     * Passes the records after {@code applied} to {@code applier}, which calls back for more: first the local ones, then those
+     * that only the mirror holds. Nothing may be appended before {@code onRecovered} runs.
      */
-    public void recover(LogTail applied, ObjLongConsumer<byte[]> commandConsumer, Runnable onRecovered) {
+    public void recover(LogTail applied, BiConsumer<List<RecordLog.Entry>, Runnable> applier, Runnable onRecovered) {
         tail = applied;
-        replayLocalRecords(new Recovery(commandConsumer, onRecovered));
+        replayLocalRecords(new Recovery(applier, onRecovered));
     }
 
     /** Appends {@code command} and returns its position. */
@@ -105,14 +127,9 @@ public final class MirroredLog {
         }
     }
 
-    public byte[] readBlocking(long position) {
-        byte[] command = unsyncedCommands.get(position);
-        return command != null ? command : readCommitted(position);
-    }
-
-    /** Returns a committed command. It may be called from an I/O queue. */
-    public byte[] readCommitted(long position) {
-        return LogTail.extractCommand(log.readBlocking(position));
+    /** Returns null once the command is durable. */
+    public byte @Nullable [] findUnsyncedCommand(long position) {
+        return unsyncedCommands.get(position);
     }
 
     public LogTail getTail() {
@@ -126,6 +143,13 @@ public final class MirroredLog {
     /** Returns false from a failed call to the mirror until the next successful one. */
     public boolean isMirrorReachable() {
         return isMirrorReachable;
+    }
+
+    public void recordMirrorFailure(CallResult.Failure<?> failure) {
+        if (isMirrorReachable) {
+            LOGGER.warn("call to mirror={} failed: {} {}", mirror, failure.code(), failure.message());
+        }
+        isMirrorReachable = false;
     }
 
     /** Returns the position before which all commands are committed. */
@@ -146,24 +170,38 @@ public final class MirroredLog {
     }
 
     private void replayLocalRecords(Recovery started) {
-        if (tail.endPosition() == log.getEndPosition()) {
+        replayRecords(started, () -> {
             if (mirror == null) {
                 finishRecovery(started);
             } else {
                 recovery = started;
                 openSession(mirror);
             }
+        });
+    }
+
+    private void replayRecords(Recovery running, Runnable onReplayed) {
+        if (tail.endPosition() == log.getEndPosition()) {
+            onReplayed.run();
             return;
         }
-        log.scan(tail.endPosition(), MirrorMethods.TRANSFER_BYTES, entries -> {
-            if (entries.isEmpty()) {
-                throw new IllegalStateException("the ledger log is corrupt at position=" + tail.endPosition());
+        readRecords(tail.endPosition(), () -> replayRecords(running, onReplayed), entries -> {
+            tail = LogTail.of(entries.getLast());
+            running.applier().accept(entries, () -> replayRecords(running, onReplayed));
+        });
+    }
+
+    /** Reads one transfer of durable records, or runs {@code retry} after a delay. */
+    private void readRecords(long position, Runnable retry, Consumer<List<RecordLog.Entry>> onRead) {
+        long toPosition = Math.min(log.getDurablePosition(), position + MirrorMethods.TRANSFER_BYTES);
+        store.submit(reads, reader -> reader.readRecords(position, toPosition), result -> {
+            switch (result) {
+                case CallResult.Success<List<RecordLog.Entry>>(List<RecordLog.Entry> entries) -> onRead.accept(entries);
+                case CallResult.Failure<List<RecordLog.Entry>> failure -> {
+                    LOGGER.warn("cannot read the log at position={}: {}", position, failure.message());
+                    environment.schedule(READ_RETRY_DELAY, retry);
+                }
             }
-            for (RecordLog.Entry entry : entries) {
-                tail = LogTail.of(entry);
-                started.commandConsumer().accept(LogTail.extractCommand(entry.payload()), entry.position());
-            }
-            replayLocalRecords(started);
         });
     }
 
@@ -195,10 +233,7 @@ public final class MirroredLog {
                 onSuccess.accept(value);
             }
             case CallResult.Failure<R> failure -> {
-                if (isMirrorReachable) {
-                    LOGGER.warn("call to mirror={} failed: {} {}", target, failure.code(), failure.message());
-                }
-                isMirrorReachable = false;
+                recordMirrorFailure(failure);
                 environment.schedule(backoff.nextDelay(), () -> openSession(target));
             }
         }
@@ -211,16 +246,30 @@ public final class MirroredLog {
                 throw createDivergence(mirrorTail.endPosition());
             }
             fetchRecords(target, session, recovery);
-        } else if (mirrorTail.endPosition() == 0) {
-            startSending(session);
         } else {
-            log.scan(mirrorTail.recordPosition(), 1, entries -> {
-                if (entries.isEmpty() || !LogTail.of(entries.getFirst()).equals(mirrorTail)) {
+            reads.submit(() -> store.callBlocking(reader -> contradicts(reader, mirrorTail)), hasDiverged -> {
+                if (hasDiverged) {
                     throw createDivergence(mirrorTail.endPosition());
                 }
-                startSending(session);
+                maybeSkipRecords(target, session);
             });
         }
+    }
+
+    /** Lets a mirror that has lost its disk take new records without waiting for the whole log. */
+    private void maybeSkipRecords(Endpoint target, MirrorMethods.Session session) {
+        var request = new MirrorMethods.Skip(session.token(), snapshotPosition.getAsLong());
+        if (session.tail().endPosition() >= request.position()) {
+            startSending(session.token(), session.tail().endPosition());
+            return;
+        }
+        environment.getNetwork().call(target, MirrorMethods.SKIP, request, CALL_TIMEOUT, result -> {
+            if (result instanceof CallResult.Failure<Long> failure && failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                startSending(session.token(), session.tail().endPosition());
+            } else {
+                handleResult(target, result, position -> startSending(session.token(), position));
+            }
+        });
     }
 
     private void fetchRecords(Endpoint target, MirrorMethods.Session session, Recovery running) {
@@ -235,22 +284,14 @@ public final class MirroredLog {
                             if (records.isEmpty() || !tail.isFollowedBy(records.getFirst())) {
                                 throw createDivergence(session.tail().endPosition());
                             }
-                            for (byte[] record : records) {
-                                byte[] command = LogTail.extractCommand(record);
-                                long position = appendRecord(record);
-                                unsyncedCommands.put(position, command);
-                                running.commandConsumer().accept(command, position);
-                            }
-                            log.awaitDurable(() -> {
-                                unsyncedCommands.clear();
-                                reconcile(target, session);
-                            });
+                            records.forEach(log::append);
+                            log.awaitDurable(() -> replayRecords(running, () -> reconcile(target, session)));
                         }));
     }
 
-    private void startSending(MirrorMethods.Session session) {
-        sessionToken = session.token();
-        onMirrored(session.tail().endPosition());
+    private void startSending(long token, long mirrorEndPosition) {
+        sessionToken = token;
+        onMirrored(mirrorEndPosition);
         if (recovery != null) {
             finishRecovery(recovery);
             sendHeartbeats();
@@ -268,10 +309,7 @@ public final class MirroredLog {
         if (isSenderIdle && mirroredPosition < log.getDurablePosition()) {
             isSenderIdle = false;
             long durablePosition = log.getDurablePosition();
-            log.scan(mirroredPosition, MirrorMethods.TRANSFER_BYTES, entries -> {
-                if (entries.isEmpty()) {
-                    throw new IllegalStateException("the ledger log is corrupt at position=" + mirroredPosition);
-                }
+            readRecords(mirroredPosition, () -> openSession(Objects.requireNonNull(mirror)), entries -> {
                 sendRecords(
                         entries.stream().map(RecordLog.Entry::payload).toList(),
                         entries.getLast().getNextPosition() >= durablePosition);
@@ -301,10 +339,10 @@ public final class MirroredLog {
                         result -> handleResult(target, result, this::onMirrored));
     }
 
-    private IllegalStateException createDivergence(long mirrorEndPosition) {
+    public IllegalStateException createDivergence(long mirrorEndPosition) {
         return new IllegalStateException(
                 ("the logs of partition=%d have diverged: the primary ends at position=%d and the mirror at"
                                 + " position=%d; a second primary is running, or both disks were replaced")
-                        .formatted(partition, tail.endPosition(), mirrorEndPosition));
+                        .formatted(partition, log.getEndPosition(), mirrorEndPosition));
     }
 }

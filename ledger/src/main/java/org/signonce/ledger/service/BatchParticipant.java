@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.ClosedBatch;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.Rules;
+import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Responder;
 
 /** One partition's part in ending a batch: it closes the batch, pulls its credits from the others, and seals it. */
@@ -22,6 +24,7 @@ public final class BatchParticipant {
     private final Environment environment;
     private final Partition partition;
     private final SubmissionService submissions;
+    private final HistoryLoader creditLoader;
     private final long claimWindowMillis;
     private final Command.SetWindows windows;
 
@@ -42,6 +45,7 @@ public final class BatchParticipant {
         this.partition = partition;
         this.submissions = submissions;
         this.claimWindowMillis = claimWindowMillis;
+        creditLoader = partition.createLoader();
     }
 
     public void register() {
@@ -116,7 +120,10 @@ public final class BatchParticipant {
             return;
         }
         // Only a coordinator that saw this batch's close committed asks anyone to pull, so the reply need not wait.
-        responder.respond(getClosedBatch().readSentPage(request.target(), request.pageIndex()));
+        ClosedBatch batch = getClosedBatch();
+        creditLoader.query(
+                () -> new CallResult.Success<>(batch.readSentPage(request.target(), request.pageIndex())),
+                result -> result.sendTo(responder));
     }
 
     private void handleFinish(BatchMethods.Finish request, Responder<PartitionSummary> responder) {
@@ -154,14 +161,14 @@ public final class BatchParticipant {
                 BatchMethods.GET_CREDITS,
                 new BatchMethods.CreditPageRequest(
                         request.height(), partition.getSetup().partition(), pageIndex),
-                entries -> {
-                    partition.execute(new Command.ApplyCredits(source, entries));
-                    if (partition.getLog().getUncommittedBytes() < MAX_UNCOMMITTED_BYTES) {
-                        pullCredits(request, source);
-                    } else {
-                        partition.getLog().awaitCommitted(() -> pullCredits(request, source));
-                    }
-                });
+                entries -> partition.executeWhenLoaded(
+                        new Command.ApplyCredits(source, entries), partition.createReadSet(), _ -> {
+                            if (partition.getLog().getUncommittedBytes() < MAX_UNCOMMITTED_BYTES) {
+                                pullCredits(request, source);
+                            } else {
+                                partition.getLog().awaitCommitted(() -> pullCredits(request, source));
+                            }
+                        }));
     }
 
     private void finishBatch() {

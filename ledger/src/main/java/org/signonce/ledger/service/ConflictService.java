@@ -6,16 +6,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
+import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionView;
+import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Responder;
-import org.signonce.runtime.storage.IoQueue;
 
 /**
  * Serves {@code find_conflicts}, on which evidence depends. It answers from the committed part of the log and waits for
@@ -27,7 +30,7 @@ public final class ConflictService {
     private final Environment environment;
     private final Partition partition;
     private final QueryScheduler scheduler;
-    private final IoQueue logReads;
+    private final HistoryLoader loader;
 
     private int logReadCount;
 
@@ -35,24 +38,32 @@ public final class ConflictService {
         this.environment = environment;
         this.partition = partition;
         scheduler = new QueryScheduler(environment);
-        logReads = environment.getStorage().createIoQueue();
+        loader = partition.createLoader();
     }
 
     public void register() {
         environment.getNetwork().register(LedgerMethods.FIND_CONFLICTS, (caller, spends, responder) -> {
             if (partition.admitUncommitted(responder)
-                    && !scheduler.tryAdd(caller.connectionId(), onFinished -> {
-                        findConflicts(spends, responder);
-                        onFinished.run();
-                    })) {
+                    && !scheduler.tryAdd(
+                            caller.connectionId(),
+                            onFinished ->
+                                    loader.query(() -> new CallResult.Success<>(findConflicts(spends)), result -> {
+                                        switch (result) {
+                                            case CallResult.Success<Map<Long, Set<Integer>>>(var indexesByPosition) ->
+                                                sendCertificates(indexesByPosition, responder);
+                                            case CallResult.Failure<Map<Long, Set<Integer>>> failure ->
+                                                responder.fail(failure.code(), failure.message());
+                                        }
+                                        onFinished.run();
+                                    }))) {
                 responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
             }
         });
     }
 
-    private void findConflicts(List<Spend> spends, Responder<CertificateBundle> responder) {
+    private Map<Long, Set<Integer>> findConflicts(List<Spend> spends) {
         Map<Long, Set<Integer>> indexesByPosition = new TreeMap<>();
-        for (Spend spend : spends) {
+        DataNotLoaded.forEach(spends, spend -> {
             for (PartitionView.CertificateLocation location :
                     partition.getView().findConflicts(spend)) {
                 if (location.logPosition() < partition.getLog().getCommittedPosition()) {
@@ -61,25 +72,30 @@ public final class ConflictService {
                             .add(location.bundleIndex());
                 }
             }
-        }
+        });
+        return indexesByPosition;
+    }
+
+    private void sendCertificates(Map<Long, Set<Integer>> indexesByPosition, Responder<CertificateBundle> responder) {
         if (indexesByPosition.isEmpty()) {
             responder.respond(new CertificateBundle(List.of()));
         } else if (logReadCount >= MAX_LOG_READS) {
             responder.fail(ErrorCode.OVERLOADED, "too many log reads are outstanding");
         } else {
             logReadCount++;
-            logReads.submit(() -> readCertificates(indexesByPosition), bundle -> {
+            loader.readLog(commandReader -> readCertificates(indexesByPosition, commandReader), result -> {
                 logReadCount--;
-                responder.respond(bundle);
+                result.sendTo(responder);
             });
         }
     }
 
-    private CertificateBundle readCertificates(Map<Long, Set<Integer>> indexesByPosition) {
+    private CertificateBundle readCertificates(
+            Map<Long, Set<Integer>> indexesByPosition, LongFunction<byte[]> commandReader) {
         List<Certificate> found = new ArrayList<>();
         indexesByPosition.forEach((position, indexes) -> {
             List<Certificate> bundle = Command.SettleCertificates.readCertificates(
-                    partition.getParameters().networkId(), partition.getLog().readCommitted(position));
+                    partition.getParameters().networkId(), commandReader.apply(position));
             indexes.forEach(index -> found.add(bundle.get(index)));
         });
         return new CertificateBundle(found);

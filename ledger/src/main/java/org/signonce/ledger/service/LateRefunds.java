@@ -89,38 +89,40 @@ final class LateRefunds {
         int payeePartition = routing.getAccountPartition(hold.account());
         environment
                 .getNetwork()
-                .call(
-                        routing.getPrimary(payeePartition),
-                        HOLD_FUNDS,
-                        hold,
-                        BatchMethods.CALL_TIMEOUT,
-                        result -> callback.accept(
-                                switch (result) {
-                                    case CallResult.Success<Decision>(Decision held)
-                                    when held.outcome().isRefusal() -> decideWithoutHold(signed);
-                                    case CallResult.Success<Decision>(Decision held) ->
-                                        decideWithHold(signed, held.height());
-                                    case CallResult.Failure<Decision> failure ->
-                                        new CallResult.Failure<>(
-                                                ErrorCode.UNAVAILABLE,
-                                                "partition=%d cannot hold the funds of a late refund: %s"
-                                                        .formatted(payeePartition, failure.message()));
-                                }));
+                .call(routing.getPrimary(payeePartition), HOLD_FUNDS, hold, BatchMethods.CALL_TIMEOUT, result -> {
+                    switch (result) {
+                        case CallResult.Success<Decision>(Decision held)
+                        when held.outcome().isRefusal() -> decideWithoutHold(signed, callback);
+                        case CallResult.Success<Decision>(Decision held) ->
+                            decideWithHold(signed, held.height(), callback);
+                        case CallResult.Failure<Decision> failure ->
+                            callback.accept(new CallResult.Failure<>(
+                                    ErrorCode.UNAVAILABLE,
+                                    "partition=%d cannot hold the funds of a late refund: %s"
+                                            .formatted(payeePartition, failure.message())));
+                    }
+                });
     }
 
     /** Runs the refund again, because another attempt at it may have used the funds in the meantime. */
-    private CallResult<Decision> decideWithoutHold(SignedOperation signed) {
-        return new CallResult.Success<>(
-                partition.execute(new Command.RunOperations(List.of(signed))).getFirst());
+    private void decideWithoutHold(SignedOperation signed, Consumer<CallResult<Decision>> callback) {
+        decide(new Command.RunOperations(List.of(signed)), callback);
     }
 
-    private CallResult<Decision> decideWithHold(SignedOperation signed, long releaseHeight) {
-        Decision decision = partition
-                .execute(new Command.RunHeldRefund(signed, releaseHeight))
-                .getFirst();
-        return decision.outcome() == Outcome.INSUFFICIENT_FUNDS
-                ? new CallResult.Failure<>(
-                        ErrorCode.UNAVAILABLE, "the hold of a late refund expired at height=" + releaseHeight)
-                : new CallResult.Success<>(decision);
+    private void decideWithHold(SignedOperation signed, long releaseHeight, Consumer<CallResult<Decision>> callback) {
+        decide(
+                new Command.RunHeldRefund(signed, releaseHeight),
+                result -> callback.accept(
+                        result instanceof CallResult.Success<Decision>(Decision decision)
+                                        && decision.outcome() == Outcome.INSUFFICIENT_FUNDS
+                                ? new CallResult.Failure<>(
+                                        ErrorCode.UNAVAILABLE,
+                                        "the hold of a late refund expired at height=" + releaseHeight)
+                                : result));
+    }
+
+    private void decide(Command command, Consumer<CallResult<Decision>> callback) {
+        partition.loadAndExecute(
+                command, partition.createReadSet(), result -> callback.accept(result.map(List::getFirst)));
     }
 }

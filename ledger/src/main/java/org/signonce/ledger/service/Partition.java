@@ -1,18 +1,30 @@
 package org.signonce.ledger.service;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.log.MirroredLog;
+import org.signonce.ledger.replica.HistoryReplica;
+import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionState;
 import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistoryLoader;
+import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Responder;
-import org.signonce.runtime.storage.Storage;
+import org.signonce.runtime.storage.IoQueue;
+import org.signonce.runtime.storage.RecordLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,52 +35,43 @@ import org.slf4j.LoggerFactory;
 public final class Partition {
     private static final Logger LOGGER = LoggerFactory.getLogger(Partition.class);
 
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final Environment environment;
     private final PartitionState.Setup setup;
+    private final StreamStore store;
+    private final HistoryReplica replica;
     private final MirroredLog log;
-    private final HistoryFile history;
     private final SnapshotStore snapshots;
+    private final IoQueue historyWrites;
+    private final HistoryLoader commandLoader;
+    private HistoryFile history;
     private PartitionState state;
     private Runnable changeListener = () -> {};
     private boolean isServing;
+    private @Nullable String lastLoadError;
 
-    public Partition(Environment environment, PartitionState.Setup setup, long snapshotIntervalBytes) {
+    public Partition(
+            Environment environment,
+            PartitionState.Setup setup,
+            StreamStore store,
+            HistoryReplica replica,
+            long snapshotIntervalBytes) {
+        this.environment = environment;
         this.setup = setup;
-        log = new MirroredLog(
-                environment,
-                setup.partition(),
-                setup.routing()
-                        .directory()
-                        .ledgerPartitions()
-                        .get(setup.partition())
-                        .mirror());
-        Storage storage = environment.getStorage();
-        history = new HistoryFile(storage.getDisk(), storage.createIoQueue());
-        snapshots = new SnapshotStore(environment, getParameters().networkId(), log, history, snapshotIntervalBytes);
-        state = createEmptyState();
+        this.store = store;
+        this.replica = replica;
+        log = new MirroredLog(environment, store, () -> replica.getHead().getPosition());
+        snapshots = new SnapshotStore(environment, setup, replica, snapshotIntervalBytes);
+        historyWrites = environment.getStorage().createIoQueue();
+        history = new HistoryFile(store, log, replica.getHead().extent(), historyWrites);
+        state = new PartitionState(setup, history);
+        commandLoader = createLoader();
     }
 
-    /** Loads the snapshot, replays the log, reconciles with the mirror and then starts to serve. */
+    /** Loads a snapshot, replays the log, reconciles with the mirror and then starts to serve. */
     public void recover(Runnable onRecovered) {
-        Command.Genesis expectedGenesis = Command.Genesis.of(setup.routing().directory(), setup.partition());
-        LogTail applied = snapshots.restore(state);
-        if (applied == null) {
-            applied = LogTail.EMPTY;
-            history.truncate(0);
-            state = createEmptyState();
-        } else {
-            expectedGenesis.requireSameLayout((Command.Genesis) decodeCommand(log.readBlocking(0)));
-        }
-        long snapshotPosition = applied.endPosition();
-        log.recover(applied, (command, position) -> state.apply(decodeCommand(command), position), () -> {
-            LOGGER.info(
-                    "recovered partition={} at height={} from snapshot_position={} and log_bytes={}",
-                    setup.partition(),
-                    getView().getArchive().getSealedHeight(),
-                    snapshotPosition,
-                    log.getTail().endPosition());
-            isServing = true;
-            onRecovered.run();
-        });
+        new SnapshotSelector(environment, store, snapshots, log, selection -> restore(selection, onRecovered)).start();
     }
 
     public void stop(Runnable onDrained) {
@@ -91,6 +94,18 @@ public final class Partition {
 
     public long getHistoryBytes() {
         return history.getSizeBytes();
+    }
+
+    public long getBlockingLookupCount() {
+        return history.getBlockingLookupCount();
+    }
+
+    HistoryLoader createLoader() {
+        return new HistoryLoader(store, () -> history, environment.getStorage().createIoQueue());
+    }
+
+    ReadSet createReadSet() {
+        return history.createReadSet();
     }
 
     PartitionState getState() {
@@ -127,13 +142,35 @@ public final class Partition {
         return admitUncommitted(responder);
     }
 
-    /** Applies {@code command}, and logs it if it had an effect. */
+    /** Loads, as far as possible, what {@code commands} would read in the current state. */
+    void prefetch(List<Command> commands, Consumer<ReadSet> callback) {
+        ReadSet readSet = createReadSet();
+        commandLoader.compute(
+                readSet,
+                () -> {
+                    DataNotLoaded.forEach(commands, state::prefetch);
+                    return readSet;
+                },
+                result -> callback.accept(result instanceof CallResult.Success<ReadSet> ? readSet : createReadSet()));
+    }
+
+    /** Like {@link #execute}, once the history that {@code command} reads is loaded. A failure leaves it unapplied. */
+    void loadAndExecute(Command command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
+        commandLoader.compute(readSet, () -> prefetchAndExecute(command), callback);
+    }
+
+    /** Like {@link #loadAndExecute}, but waits for as long as the history is unavailable. */
+    void executeWhenLoaded(Command command, ReadSet readSet, Consumer<List<Decision>> callback) {
+        computeUntilSuccess(readSet, () -> prefetchAndExecute(command), callback);
+    }
+
+    /** Applies {@code command}, which reads no history that is not loaded, and logs it if it had an effect. */
     List<Decision> execute(Command command) {
         PartitionState.Result result = state.apply(command, log.getTail().endPosition());
         if (result.hasChanged()) {
             log.append(command.encode());
             if (command instanceof Command.CloseBatch) {
-                snapshots.maybeSave(state);
+                maybeSaveSnapshot(log.getTail(), log::awaitCommitted);
             }
             changeListener.run();
         }
@@ -149,7 +186,97 @@ public final class Partition {
         return Command.CODEC.decode(getParameters().networkId(), command);
     }
 
-    private PartitionState createEmptyState() {
-        return new PartitionState(setup, history, log::readBlocking);
+    private List<Decision> prefetchAndExecute(Command command) {
+        state.prefetch(command);
+        return history.runChange(() -> execute(command));
+    }
+
+    private <T> void computeUntilSuccess(ReadSet readSet, Supplier<T> computation, Consumer<T> callback) {
+        commandLoader.compute(readSet, computation, result -> {
+            switch (result) {
+                case CallResult.Success<T>(T value) -> callback.accept(value);
+                case CallResult.Failure<T> failure -> {
+                    if (!failure.message().equals(lastLoadError)) {
+                        LOGGER.warn("a command waits for history: {}", failure.message());
+                    }
+                    lastLoadError = failure.message();
+                    environment.schedule(
+                            RETRY_DELAY, () -> computeUntilSuccess(createReadSet(), computation, callback));
+                }
+            }
+        });
+    }
+
+    private void maybeSaveSnapshot(LogTail tail, Consumer<Runnable> commitWaiter) {
+        state.getHistoryIndex()
+                .forgetIndexed(store.getIndex().getKeyBytes(history.getExtent().lineage()));
+        if (snapshots.isDue(tail)) {
+            SnapshotHead head = new SnapshotHead(tail, history.getExtent());
+            state.getHistoryIndex().startGeneration();
+            history.evict(replica.getHead().extent());
+            snapshots.save(
+                    state, head, write -> commitWaiter.accept(() -> history.sync(write)), () -> replica.setHead(head));
+        }
+    }
+
+    private void restore(SnapshotSelector.Selection selection, Runnable onRecovered) {
+        SnapshotHead head = selection.head();
+        long committedPosition = selection.committedPosition();
+        history = new HistoryFile(store, log, head.extent(), historyWrites);
+        PartitionState restored = new PartitionState(setup, history);
+        SnapshotStore.Content content = selection.content();
+        if (content != null) {
+            content.restore(restored);
+        }
+        boolean isMigrated = content != null && content.indexBuckets() != null;
+        Runnable replay = () -> {
+            state = restored;
+            replica.start(head);
+            log.recover(
+                    head.tail(), (entries, onApplied) -> replayRecords(entries, committedPosition, onApplied), () -> {
+                        LOGGER.info(
+                                "recovered partition={} at height={} from snapshot_position={} and log_bytes={}",
+                                setup.partition(),
+                                getView().getArchive().getSealedHeight(),
+                                head.getPosition(),
+                                log.getTail().endPosition());
+                        isServing = true;
+                        onRecovered.run();
+                    });
+        };
+        computeUntilSuccess(
+                createReadSet(),
+                () -> {
+                    if (isMigrated) {
+                        Command.Genesis.of(setup.routing().directory(), setup.partition())
+                                .requireSameLayout((Command.Genesis) decodeCommand(history.readCommand(0)));
+                    }
+                    restored.getView().getArchive().loadNewestBatch();
+                    return isMigrated ? () -> snapshots.save(restored, head, Runnable::run, replay) : replay;
+                },
+                Runnable::run);
+    }
+
+    private void replayRecords(List<RecordLog.Entry> entries, long committedPosition, Runnable onApplied) {
+        List<Command> commands = entries.stream()
+                .map(entry -> decodeCommand(LogTail.extractCommand(entry.payload())))
+                .toList();
+        int[] appliedCount = {0};
+        Supplier<Runnable> applyRemaining = () -> {
+            for (; appliedCount[0] < commands.size(); appliedCount[0]++) {
+                Command command = commands.get(appliedCount[0]);
+                RecordLog.Entry entry = entries.get(appliedCount[0]);
+                state.prefetch(command);
+                history.runChange(() -> state.apply(command, entry.position()));
+                if (command instanceof Command.CloseBatch && entry.getNextPosition() <= committedPosition) {
+                    maybeSaveSnapshot(LogTail.of(entry), Runnable::run);
+                }
+            }
+            return onApplied;
+        };
+        // Waiting for the writes bounds the history that is only in memory.
+        prefetch(
+                commands,
+                readSet -> computeUntilSuccess(readSet, applyRemaining, next -> historyWrites.run(() -> {}, next)));
     }
 }

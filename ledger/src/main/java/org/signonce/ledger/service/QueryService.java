@@ -4,13 +4,15 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.BatchArchive;
 import org.signonce.ledger.state.PartitionView;
-import org.signonce.ledger.state.StoredMovementPage;
+import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -36,7 +38,6 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Responder;
-import org.signonce.runtime.storage.IoQueue;
 
 /** Serves the methods that read state. */
 public final class QueryService {
@@ -54,6 +55,7 @@ public final class QueryService {
     private final SubmissionQueue submissions;
     private final NetworkId networkId;
     private final QueryScheduler scheduler;
+    private final HistoryLoader loader;
     private final LogReader logReader;
     /** Separate, so that long account statements cannot delay exports. */
     private final LogReader movementReader;
@@ -69,8 +71,9 @@ public final class QueryService {
         this.submissions = submissions;
         networkId = partition.getParameters().networkId();
         scheduler = new QueryScheduler(environment);
-        logReader = new LogReader(environment.getStorage().createIoQueue());
-        movementReader = new LogReader(environment.getStorage().createIoQueue());
+        loader = partition.createLoader();
+        logReader = new LogReader(partition.createLoader());
+        movementReader = new LogReader(partition.createLoader());
         statusPolls = new LongPolls(
                 environment, () -> partition.getView().getArchive().getSealedHeight());
         evidencePolls = new LongPolls(
@@ -144,14 +147,16 @@ public final class QueryService {
                 LedgerMethods.POLL_EVIDENCE,
                 (firstIndex, reply) -> evidencePolls.await(
                         firstIndex,
-                        () -> reply.accept(new CallResult.Success<>(partition
-                                .getView()
-                                .getEvidenceFeed()
-                                .read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS)))));
+                        () -> loader.query(
+                                () -> new CallResult.Success<>(partition
+                                        .getView()
+                                        .getEvidenceFeed()
+                                        .read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS)),
+                                reply)));
     }
 
     private <Q, R> void serve(Method<Q, R> method, Function<Q, CallResult<R>> query) {
-        serveAsync(method, (request, reply) -> reply.accept(query.apply(request)));
+        serveAsync(method, (request, reply) -> loader.query(() -> query.apply(request), reply));
     }
 
     private <Q, R> void serveAsync(Method<Q, R> method, AsyncQuery<Q, R> query) {
@@ -174,10 +179,7 @@ public final class QueryService {
                 request,
                 result -> partition.getLog().awaitCommitted(() -> {
                     onFinished.run();
-                    switch (result) {
-                        case CallResult.Success<R>(R value) -> responder.respond(value);
-                        case CallResult.Failure<R> failure -> responder.fail(failure.code(), failure.message());
-                    }
+                    result.sendTo(responder);
                 }));
     }
 
@@ -226,18 +228,14 @@ public final class QueryService {
     private <R> CallResult<List<R>> querySpends(List<Spend> spends, BiFunction<PartitionView, Spend, R> query) {
         return answerIfLocal(
                 spends.stream().mapToInt(getRouting()::getSpendPartition),
-                () -> spends.stream()
-                        .map(spend -> query.apply(partition.getView(), spend))
-                        .toList());
+                () -> DataNotLoaded.mapEach(spends, spend -> query.apply(partition.getView(), spend)));
     }
 
     private <R> CallResult<List<R>> queryLocks(
             List<LockReference> locks, BiFunction<PartitionView, LockReference, R> query) {
         return answerIfLocal(
                 locks.stream().mapToInt(getRouting()::getLockPartition),
-                () -> locks.stream()
-                        .map(lock -> query.apply(partition.getView(), lock))
-                        .toList());
+                () -> DataNotLoaded.mapEach(locks, lock -> query.apply(partition.getView(), lock)));
     }
 
     private CallResult<SealedBatch> getBatch(long height) {
@@ -257,8 +255,10 @@ public final class QueryService {
     }
 
     private void getMovements(MovementQuery query, Consumer<CallResult<MovementPage>> reply) {
-        StoredMovementPage page = partition.getView().getMovements(query);
-        movementReader.readLog(reply, () -> page.expand(networkId, partition.getLog()::readCommitted));
+        movementReader.readPage(
+                () -> partition.getView().getMovements(query),
+                (page, commandReader) -> page.expand(networkId, commandReader),
+                reply);
     }
 
     private void exportBatch(PageRequest request, Consumer<CallResult<ExportPage>> reply) {
@@ -267,12 +267,14 @@ public final class QueryService {
             reply.accept(succeedIfFound(null, "sealed batch with height=" + request.height()));
             return;
         }
-        BatchArchive.BlockPage page = archive.getBlocks(request.height(), request.cursor());
-        logReader.readLog(reply, () -> {
-            ByteWriter entries = new ByteWriter();
-            page.blocks().forEach(block -> block.expand(networkId, partition.getLog()::readCommitted, entries));
-            return new ExportPage(page.nextCursor(), entries.toByteArray());
-        });
+        logReader.readPage(
+                () -> archive.getBlocks(request.height(), request.cursor()),
+                (page, commandReader) -> {
+                    ByteWriter entries = new ByteWriter();
+                    page.blocks().forEach(block -> block.expand(networkId, commandReader, entries));
+                    return new ExportPage(page.nextCursor(), entries.toByteArray());
+                },
+                reply);
     }
 
     private <R> CallResult<R> answerIfLocal(IntStream owningPartitions, Supplier<R> answer) {
@@ -295,27 +297,36 @@ public final class QueryService {
     }
 
     private final class LogReader {
-        private final IoQueue logReads;
+        private final HistoryLoader pageLoader;
         private int logReadCount;
 
-        LogReader(IoQueue logReads) {
-            this.logReads = logReads;
+        LogReader(HistoryLoader pageLoader) {
+            this.pageLoader = pageLoader;
         }
 
-        /** Runs {@code task} off the event loop, once every command that it may read is committed. */
-        <R> void readLog(Consumer<CallResult<R>> reply, IoQueue.Task<R> task) {
+        /** Finds a page in the history, and runs {@code expander} off the event loop once the page's commands are committed. */
+        <P, R> void readPage(
+                Supplier<P> finder, BiFunction<P, LongFunction<byte[]>, R> expander, Consumer<CallResult<R>> reply) {
             if (logReadCount >= MAX_LOG_READS) {
                 overloadCounter.increment();
                 reply.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, "too many log reads are outstanding"));
                 return;
             }
             logReadCount++;
-            partition
-                    .getLog()
-                    .awaitCommitted(() -> logReads.submit(task, value -> {
-                        logReadCount--;
-                        reply.accept(new CallResult.Success<>(value));
-                    }));
+            Consumer<CallResult<R>> finish = result -> {
+                logReadCount--;
+                reply.accept(result);
+            };
+            pageLoader.<P>query(() -> new CallResult.Success<>(finder.get()), result -> {
+                switch (result) {
+                    case CallResult.Success<P>(P page) ->
+                        partition
+                                .getLog()
+                                .awaitCommitted(() -> pageLoader.readLog(
+                                        commandReader -> expander.apply(page, commandReader), finish));
+                    case CallResult.Failure<P> failure -> finish.accept(failure.cast());
+                }
+            });
         }
     }
 }

@@ -10,15 +10,18 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.HistoryExtent;
 import org.signonce.ledger.log.LogTail;
-import org.signonce.ledger.log.MirroredLog;
+import org.signonce.ledger.replica.HistoryReplica;
+import org.signonce.ledger.replica.SnapshotHead;
+import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionState;
-import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.CorruptDataException;
@@ -28,19 +31,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves and restores a partition's state, to bound the log that a restart replays. A snapshot is only a cache: if it is
- * missing or damaged, the state is rebuilt from the whole log.
+ * Saves and reads a partition's state, to bound the log that a restart or a replacement of the disk replays.
  *
- * <p>The format is one chunk with the version, log tail, history size and each table's chunk count; the chunks of the
- * tables, which are copied on write while the partition keeps running; and the rest of the state.
+ * <p>The format is one chunk with the {@link SnapshotHead}, the hash of the layout and each table's chunk count; the chunks
+ * of the tables, which are copied on write while the partition keeps running; and the rest of the state.
  */
 final class SnapshotStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
-    private static final String NAME = "ledger-state";
-    private static final int VERSION = 6;
+    private static final String NAME = SnapshotHead.SNAPSHOT_NAME;
 
     /** The newest rules version that each readable format has state for. */
-    private static final Map<Integer, Integer> RULES_VERSIONS = Map.of(4, 1, 5, 2, VERSION, 3);
+    private static final Map<Integer, Integer> RULES_VERSIONS = Map.of(4, 1, 5, 2, SnapshotHead.VERSION, 3);
+
+    /** The mirror receives the derived streams with a snapshot, so a quiet partition takes one too, at a small cost. */
+    private static final long MIN_QUIET_INTERVAL_MILLIS = 60_000;
+
+    private static final long QUIET_BYTES_PER_MILLISECOND = 128;
 
     /** Table chunks are written in groups of about this size. */
     private static final int GROUP_BYTES = 1 << 20;
@@ -50,78 +56,105 @@ final class SnapshotStore {
     private final Environment environment;
     private final Storage storage;
     private final NetworkId networkId;
-    private final MirroredLog log;
-    private final HistoryFile history;
+    private final HistoryReplica replica;
+    private final Command.Genesis genesis;
     private final long minIntervalBytes;
-    private long lastLogPosition;
     private long lastSizeBytes;
+    private long lastSaveMillis;
     private boolean isSaving;
 
-    SnapshotStore(
-            Environment environment, NetworkId networkId, MirroredLog log, HistoryFile history, long minIntervalBytes) {
+    /**
+     * The content of a snapshot.
+     *
+     * @param indexBuckets present in a snapshot of an earlier release, which needs the {@link HistoryMigration}
+     */
+    record Content(
+            SnapshotHead head,
+            int rulesVersion,
+            @Nullable LongTable indexBuckets,
+            List<List<long[]>> tables,
+            ByteReader rest) {
+        void restore(PartitionState emptyState) {
+            for (int index = 0; index < tables.size(); index++) {
+                tables.get(index).forEach(emptyState.getTables().get(index)::restoreChunk);
+                // Otherwise each chunk would stay on the heap after its first copy.
+                tables.get(index).clear();
+            }
+            emptyState.restore(rest, rulesVersion);
+        }
+    }
+
+    SnapshotStore(Environment environment, PartitionState.Setup setup, HistoryReplica replica, long minIntervalBytes) {
         this.environment = environment;
-        this.storage = environment.getStorage();
-        this.networkId = networkId;
-        this.log = log;
-        this.history = history;
+        this.replica = replica;
         this.minIntervalBytes = minIntervalBytes;
+        storage = environment.getStorage();
+        networkId = setup.routing().directory().parameters().networkId();
+        genesis = Command.Genesis.of(setup.routing().directory(), setup.partition());
+        lastSaveMillis = environment.getMonotonicMillis();
     }
 
     /**
-     * Starts a snapshot if the log has grown by the size of the last one, so that snapshots at most double the bytes
-     * written and replay takes about as long as loading.
+     * A snapshot is due when the log has grown by about the size of the last one, so that snapshots at most double the bytes written
+     * and replay takes about as long as loading.
      */
-    void maybeSave(PartitionState state) {
-        if (isSaving || log.getTail().endPosition() - lastLogPosition < Math.max(minIntervalBytes, lastSizeBytes)) {
-            return;
-        }
+    boolean isDue(LogTail tail) {
+        long quietIntervalMillis = Math.max(MIN_QUIET_INTERVAL_MILLIS, lastSizeBytes / QUIET_BYTES_PER_MILLISECOND);
+        return !isSaving
+                && (tail.endPosition() - replica.getHead().getPosition()
+                                >= Math.max(minIntervalBytes, lastSizeBytes - GROUP_BYTES)
+                        || environment.getMonotonicMillis() - lastSaveMillis >= quietIntervalMillis
+                        || replica.isSnapshotDamaged());
+    }
+
+    /** Captures {@code state} now, and writes it once {@code precondition} calls back. */
+    void save(PartitionState state, SnapshotHead head, Consumer<Runnable> precondition, Runnable onDurable) {
         isSaving = true;
-        lastLogPosition = log.getTail().endPosition();
-        ByteWriter head = new ByteWriter().writeByte(VERSION);
-        LogTail.CODEC.write(head, log.getTail());
-        head.writeVarint(history.getSizeBytes());
+        lastSaveMillis = environment.getMonotonicMillis();
+        ByteWriter firstChunk = new ByteWriter().write(head).write(genesis.layoutHash());
         ArrayDeque<long[]> chunks = new ArrayDeque<>();
         for (LongTable table : state.getTables()) {
             List<long[]> frozen = table.freezeChunks();
-            head.writeVarint(frozen.size());
+            firstChunk.writeVarint(frozen.size());
             chunks.addAll(frozen);
         }
         ByteWriter rest = new ByteWriter();
         state.save(rest);
         lastSizeBytes = rest.size();
-        log.awaitCommitted(() -> history.sync(() -> {
+        precondition.accept(() -> {
             SnapshotWriter writer = storage.beginSnapshot(NAME);
-            writer.write(head.toByteArray(), () -> writeChunks(writer, chunks, rest));
-        }));
+            writer.write(
+                    firstChunk.toByteArray(),
+                    () -> writeChunks(writer, chunks, () -> writeRest(writer, rest, 0, onDurable)));
+        });
     }
 
-    /** Restores the empty {@code state} and returns the log's tail at that time. After null, discard the state. */
+    /** Returns null if there is no readable snapshot. */
     @Nullable
-    LogTail restore(PartitionState state) {
-        Loader loader = new Loader(state);
+    Content read() {
+        Loader loader = new Loader();
         try {
             if (!storage.readSnapshotChunks(NAME, loader)) {
                 return null;
             }
-            if (log.contains(loader.tail) && history.truncate(loader.historyBytes)) {
-                state.restore(
-                        new ByteReader(networkId, loader.rest.getBuffer(), 0, loader.rest.size()), loader.rulesVersion);
-                lastLogPosition = loader.tail.endPosition();
-                lastSizeBytes = loader.sizeBytes;
-                return loader.tail;
-            }
-            LOGGER.warn("the snapshot is ahead of the log or the history file; rebuilding the state from the log");
         } catch (CorruptDataException | DecodeException exception) {
-            LOGGER.warn("the snapshot is unreadable; rebuilding the state from the log", exception);
+            LOGGER.warn("the snapshot is unreadable: {}", exception.getMessage());
+            return null;
         }
-        // The history file is about to be rewritten, and a crash must not pair its unsynced content with this snapshot.
-        storage.writeSnapshotBlocking(NAME, new byte[0]);
-        return null;
+        lastSizeBytes = loader.sizeBytes;
+        return loader.getContent();
     }
 
-    private void writeChunks(SnapshotWriter writer, ArrayDeque<long[]> chunks, ByteWriter rest) {
+    /** Keeps a crash from pairing the snapshot with streams that it does not describe. */
+    void discard() {
+        if (storage.listSnapshots().contains(NAME)) {
+            storage.writeSnapshotBlocking(NAME, new byte[0]);
+        }
+    }
+
+    private void writeChunks(SnapshotWriter writer, ArrayDeque<long[]> chunks, Runnable onWritten) {
         if (chunks.isEmpty()) {
-            writeRest(writer, rest, 0);
+            onWritten.run();
             return;
         }
         List<long[]> group = new ArrayList<>();
@@ -136,38 +169,52 @@ final class SnapshotStore {
             bytes.position(bytes.position() + chunk.length * Long.BYTES);
         }
         lastSizeBytes += groupBytes;
-        writer.write(bytes.array(), () -> environment.schedule(GROUP_DELAY, () -> writeChunks(writer, chunks, rest)));
+        writer.write(
+                bytes.array(), () -> environment.schedule(GROUP_DELAY, () -> writeChunks(writer, chunks, onWritten)));
     }
 
-    private void writeRest(SnapshotWriter writer, ByteWriter rest, int offset) {
+    private void writeRest(SnapshotWriter writer, ByteWriter rest, int offset, Runnable onDurable) {
         if (offset == rest.size()) {
-            writer.commit(() -> isSaving = false);
+            writer.commit(() -> {
+                isSaving = false;
+                onDurable.run();
+            });
             return;
         }
         int end = Math.min(rest.size(), offset + GROUP_BYTES);
-        writer.write(Arrays.copyOfRange(rest.getBuffer(), offset, end), () -> writeRest(writer, rest, end));
+        writer.write(Arrays.copyOfRange(rest.getBuffer(), offset, end), () -> writeRest(writer, rest, end, onDurable));
     }
 
     /** Consumes a snapshot's chunks in order. */
     private final class Loader implements Consumer<byte[]> {
-        private final PartitionState state;
+        private final List<List<long[]>> tables = new ArrayList<>();
+
         /** The table to which each of the remaining table chunks belongs. */
-        private final ArrayDeque<LongTable> chunkTargets = new ArrayDeque<>();
+        private final ArrayDeque<List<long[]>> chunkTargets = new ArrayDeque<>();
 
         private final ByteWriter rest = new ByteWriter();
-        private LogTail tail = LogTail.EMPTY;
-        private int rulesVersion;
-        private long historyBytes;
+        private SnapshotHead head = SnapshotHead.createEmpty(0);
+        private int version;
         private long sizeBytes;
 
-        Loader(PartitionState state) {
-            this.state = state;
+        Content getContent() {
+            LongTable indexBuckets = null;
+            if (version != SnapshotHead.VERSION) {
+                indexBuckets = new LongTable(1);
+                tables.removeFirst().forEach(indexBuckets::restoreChunk);
+            }
+            return new Content(
+                    head,
+                    RULES_VERSIONS.getOrDefault(version, 0),
+                    indexBuckets,
+                    tables,
+                    new ByteReader(networkId, rest.getBuffer(), 0, rest.size()));
         }
 
         @Override
         public void accept(byte[] bytes) {
             if (sizeBytes == 0) {
-                readHead(new ByteReader(networkId, bytes));
+                readHead(bytes);
             } else if (chunkTargets.isEmpty()) {
                 rest.writeRaw(bytes);
             } else {
@@ -176,22 +223,29 @@ final class SnapshotStore {
                     long[] chunk = new long[group.getInt()];
                     group.asLongBuffer().get(chunk);
                     group.position(group.position() + chunk.length * Long.BYTES);
-                    chunkTargets.remove().restoreChunk(chunk);
+                    chunkTargets.remove().add(chunk);
                 }
             }
             sizeBytes += bytes.length;
         }
 
-        private void readHead(ByteReader reader) {
-            int version = reader.readByte();
-            rulesVersion = RULES_VERSIONS.getOrDefault(version, 0);
-            if (rulesVersion == 0) {
+        private void readHead(byte[] bytes) {
+            version = new ByteReader(networkId, bytes).readByte();
+            if (!RULES_VERSIONS.containsKey(version)) {
                 throw new DecodeException("ledger snapshot version must be one of %s, got %d"
                         .formatted(new TreeSet<>(RULES_VERSIONS.keySet()), version));
             }
-            tail = LogTail.CODEC.read(reader);
-            historyBytes = reader.readVarint();
-            for (LongTable table : state.getTables()) {
+            ByteReader reader = new ByteReader(networkId, bytes);
+            if (version == SnapshotHead.VERSION) {
+                head = SnapshotHead.readFrom(reader);
+                genesis.requireSameLayout(new Command.Genesis(Hash.readFrom(reader), List.of()));
+            } else {
+                reader.skip(1);
+                head = new SnapshotHead(LogTail.CODEC.read(reader), new HistoryExtent(0, reader.readVarint(), 0));
+            }
+            while (reader.getRemaining() > 0) {
+                List<long[]> table = new ArrayList<>();
+                tables.add(table);
                 SnapshotParts.readEach(reader, () -> chunkTargets.add(table));
             }
         }

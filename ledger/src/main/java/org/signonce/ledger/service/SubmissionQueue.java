@@ -2,6 +2,8 @@ package org.signonce.ledger.service;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +20,22 @@ public final class SubmissionQueue {
     /** A request costs about as much as this many bytes, however small it is. */
     private static final int MIN_WEIGHT_BYTES = 1024;
 
+    /** The work of one position in the order. It calls {@code onApplied}, possibly at once, when the next may start. */
+    @FunctionalInterface
+    interface Turn {
+        void run(Runnable onApplied);
+    }
+
     private static final class Slot {
-        private @Nullable Runnable action;
+        private @Nullable Iterator<Turn> turns;
     }
 
     private final long maxBacklogBytes;
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
     private final Long2LongOpenHashMap backlogBytesByConnection = new Long2LongOpenHashMap();
     private long backlogBytes;
+    private boolean isTurnRunning;
+    private boolean isDraining;
 
     public SubmissionQueue(long maxBacklogBytes) {
         this.maxBacklogBytes = maxBacklogBytes;
@@ -53,17 +63,33 @@ public final class SubmissionQueue {
         };
     }
 
-    /** Takes the next position in the order. The action given to the result runs after all earlier ones. */
-    Consumer<Runnable> reserveTurn() {
+    /** Takes the next position in the order. The turns given to the result run after all earlier ones. */
+    Consumer<List<Turn>> reserveSlot() {
         Slot slot = new Slot();
         slots.add(slot);
-        return action -> complete(slot, action);
+        return turns -> {
+            slot.turns = turns.iterator();
+            runTurns();
+        };
     }
 
-    private void complete(Slot slot, Runnable action) {
-        slot.action = action;
-        while (!slots.isEmpty() && slots.element().action != null) {
-            Objects.requireNonNull(slots.remove().action).run();
+    private void runTurns() {
+        if (isDraining) {
+            return;
         }
+        isDraining = true;
+        while (!isTurnRunning && !slots.isEmpty() && slots.element().turns != null) {
+            Iterator<Turn> turns = Objects.requireNonNull(slots.element().turns);
+            if (turns.hasNext()) {
+                isTurnRunning = true;
+                turns.next().run(() -> {
+                    isTurnRunning = false;
+                    runTurns();
+                });
+            } else {
+                slots.remove();
+            }
+        }
+        isDraining = false;
     }
 }

@@ -7,11 +7,15 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.Command;
+import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -49,6 +53,9 @@ public final class SubmissionService {
      */
     private record Submission(
             boolean isFromAcquirer, byte[] bytes, Responder<Receipt> responder, Runnable release, long arrivalNanos) {}
+
+    /** What the event loop has to do for a verified submission. The {@code runner} calls back once it has applied it. */
+    private record Action(@Nullable Command command, BiConsumer<ReadSet, Runnable> runner) {}
 
     private final Environment environment;
     private final Partition partition;
@@ -128,15 +135,29 @@ public final class SubmissionService {
     }
 
     private void verifyAlone(Submission submission, Function<byte[], SubmissionVerifier.Verified> verification) {
+        verifyAndQueue(() -> {
+            try {
+                return List.of(createApplyAction(submission, verification.apply(submission.bytes())));
+            } catch (DecodeException exception) {
+                return List.of(createRejectAction(submission, exception));
+            }
+        });
+    }
+
+    /** The history is loaded before the turn comes, so that the reads of many submissions overlap. */
+    private void verifyAndQueue(Supplier<List<Action>> verification) {
+        Consumer<List<SubmissionQueue.Turn>> slot = queue.reserveSlot();
         environment.offload(
-                () -> {
-                    try {
-                        return createApplyAction(submission, verification.apply(submission.bytes()));
-                    } catch (DecodeException exception) {
-                        return createRejectAction(submission, exception);
-                    }
-                },
-                queue.reserveTurn());
+                verification,
+                actions -> partition.prefetch(
+                        actions.stream()
+                                .map(Action::command)
+                                .filter(Objects::nonNull)
+                                .toList(),
+                        readSet -> slot.accept(actions.stream()
+                                .<SubmissionQueue.Turn>map(
+                                        action -> onApplied -> action.runner().accept(readSet, onApplied))
+                                .toList())));
     }
 
     /** Runs {@code action} once every submission that has arrived so far is applied. */
@@ -144,7 +165,10 @@ public final class SubmissionService {
         if (!openGroup.isEmpty()) {
             closeGroup();
         }
-        queue.reserveTurn().accept(action);
+        queue.reserveSlot().accept(List.of(onApplied -> {
+            action.run();
+            onApplied.run();
+        }));
     }
 
     private void addToGroup(Submission submission) {
@@ -168,12 +192,12 @@ public final class SubmissionService {
         lastGroupNanos = environment.getMonotonicNanos();
         Map<Integer, Committee> committeesById =
                 partition.getView().getRegistry().getCommitteesById();
-        environment.offload(() -> verifyGroup(group, committeesById), queue.reserveTurn());
+        verifyAndQueue(() -> verifyGroup(group, committeesById));
     }
 
-    /** Runs on a worker thread, and returns what the event loop has to do. */
-    private Runnable verifyGroup(List<Submission> submissions, Map<Integer, Committee> committeesById) {
-        List<Runnable> actions = new ArrayList<>();
+    /** Runs on a worker thread. */
+    private List<Action> verifyGroup(List<Submission> submissions, Map<Integer, Committee> committeesById) {
+        List<Action> actions = new ArrayList<>();
         List<Submission> wellFormed = new ArrayList<>();
         List<SubmissionVerifier.Bundle> bundles = new ArrayList<>();
         for (Submission submission : submissions) {
@@ -187,19 +211,20 @@ public final class SubmissionService {
         Iterator<SubmissionVerifier.Verified> results =
                 verifier.verifyBundles(bundles, committeesById).iterator();
         wellFormed.forEach(submission -> actions.add(createApplyAction(submission, results.next())));
-        return () -> actions.forEach(Runnable::run);
+        return actions;
     }
 
-    private static Runnable createRejectAction(Submission submission, DecodeException exception) {
-        return () -> {
+    private static Action createRejectAction(Submission submission, DecodeException exception) {
+        return new Action(null, (_, onApplied) -> {
             submission.release().run();
             submission.responder().fail(ErrorCode.MALFORMED, String.valueOf(exception.getMessage()));
-        };
+            onApplied.run();
+        });
     }
 
-    private Runnable createApplyAction(Submission submission, SubmissionVerifier.Verified verified) {
+    private Action createApplyAction(Submission submission, SubmissionVerifier.Verified verified) {
         Hash submissionHash = Receipt.hashSubmission(networkId, submission.bytes());
-        return () -> execute(submission, verified.command(), result -> {
+        Consumer<CallResult<List<Decision>>> callback = result -> {
             switch (result) {
                 case CallResult.Success<List<Decision>>(List<Decision> applied) -> {
                     List<Decision> decisions = mergeDecisions(verified, applied.iterator());
@@ -216,12 +241,28 @@ public final class SubmissionService {
                     submission.responder().fail(failure.code(), failure.message());
                 }
             }
-        });
+        };
+        return new Action(
+                verified.command(),
+                (readSet, onApplied) -> execute(submission, verified.command(), readSet, result -> {
+                    if (verified.command() instanceof Command.RunOperations(List<SignedOperation> operations)
+                            && result instanceof CallResult.Success<List<Decision>>(List<Decision> decisions)) {
+                        lateRefunds.completeRefunds(
+                                operations,
+                                decisions,
+                                completed -> keyAnnouncer.announceKeys(operations, () -> callback.accept(completed)));
+                    } else {
+                        callback.accept(result);
+                    }
+                    onApplied.run();
+                }));
     }
 
     private void execute(
-            Submission submission, @Nullable Command command, Consumer<CallResult<List<Decision>>> callback) {
-        boolean isRanked = submission.isFromAcquirer() && isVersion2Scheduled();
+            Submission submission,
+            @Nullable Command command,
+            ReadSet readSet,
+            Consumer<CallResult<List<Decision>>> callback) {
         switch (command) {
             case null -> callback.accept(new CallResult.Success<>(List.of()));
             case Command.RunOperations run
@@ -232,15 +273,14 @@ public final class SubmissionService {
                         new CallResult.Failure<>(
                                 ErrorCode.UNAVAILABLE,
                                 "this needs ledger rules version 3, which starts a few batches after every primary is upgraded"));
-            case Command.RunOperations run ->
-                lateRefunds.completeRefunds(
-                        run.operations(),
-                        partition.execute(run),
-                        result -> keyAnnouncer.announceKeys(run.operations(), () -> callback.accept(result)));
+            // If history is unavailable, a gateway's certificates hold up the batch, so that no reclaim overtakes them.
             case Command.SettleCertificates certificates
-            when isRanked ->
-                callback.accept(new CallResult.Success<>(partition.execute(certificates.markFromAcquirer())));
-            default -> callback.accept(new CallResult.Success<>(partition.execute(command)));
+            when submission.isFromAcquirer() ->
+                partition.executeWhenLoaded(
+                        isVersion2Scheduled() ? certificates.markFromAcquirer() : certificates,
+                        readSet,
+                        decisions -> callback.accept(new CallResult.Success<>(decisions)));
+            default -> partition.loadAndExecute(command, readSet, callback);
         }
     }
 

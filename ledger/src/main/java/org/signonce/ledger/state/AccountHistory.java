@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistorySource;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
@@ -106,13 +107,18 @@ final class AccountHistory {
         if (row == RowIndex.NO_ROW) {
             return new StoredMovementPage(query.account(), 0, 0, List.of());
         }
-        Checkpoint start = findStart(row, query);
+        Checkpoint newest = createCheckpoint(row, Long.MAX_VALUE);
+        return history.lookUp(source -> readMovements(source, newest, query));
+    }
+
+    private StoredMovementPage readMovements(HistorySource source, Checkpoint newest, MovementQuery query) {
+        Checkpoint start = findStart(source, newest, query);
         long index = start.index();
         long netAmount = start.netAmount();
         List<StoredMovementPage.Entry> entries = new ArrayList<>();
         long pointer = start.pointer();
         while (pointer != HistoryFile.NULL_POINTER && entries.size() < query.limit()) {
-            ByteReader reader = openBlob(pointer);
+            ByteReader reader = openBlob(source, pointer);
             pointer = reader.readVarint();
             var entry =
                     new StoredMovementPage.Entry(reader.readVarint(), StoredMovement.readFrom(reader, query.account()));
@@ -142,13 +148,14 @@ final class AccountHistory {
         rowsByKey.addAll(rowCount, _ -> true, row -> table.get(row, KEY));
     }
 
-    /** Returns the oldest checkpoint above the query's upper bounds, or the current row if there is none. */
-    private Checkpoint findStart(int row, MovementQuery query) {
-        Checkpoint start = createCheckpoint(row, Long.MAX_VALUE);
+    /** Returns the oldest checkpoint above the query's upper bounds, or {@code newest} if there is none. */
+    private Checkpoint findStart(HistorySource source, Checkpoint newest, MovementQuery query) {
+        Checkpoint start = newest;
         int level = LEVEL_COUNT - 1;
         while (level >= 0) {
             long pointer = start.predecessors().get(level);
-            Checkpoint older = pointer == HistoryFile.NULL_POINTER ? null : Checkpoint.readFrom(openBlob(pointer));
+            Checkpoint older =
+                    pointer == HistoryFile.NULL_POINTER ? null : Checkpoint.readFrom(openBlob(source, pointer));
             if (older != null && exceedsBounds(query, older.height(), older.index())) {
                 start = older;
             } else {
@@ -175,7 +182,7 @@ final class AccountHistory {
                 account.point().word0(), row -> table.getHash(row, KEY).equals(account.point()));
     }
 
-    private ByteReader openBlob(long pointer) {
-        return new ByteReader(networkId, history.read(pointer));
+    private ByteReader openBlob(HistorySource source, long pointer) {
+        return new ByteReader(networkId, source.readBlob(pointer));
     }
 }

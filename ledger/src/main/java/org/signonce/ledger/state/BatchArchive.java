@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistorySource;
 import org.signonce.ledger.store.LruCache;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.BatchHeader;
@@ -84,6 +85,9 @@ public final class BatchArchive {
     private LongArrayList batchPointers = new LongArrayList();
     private Hash lastHeaderHash = Hash.ZERO;
 
+    /** Stays in memory, because the status needs it at any moment. */
+    private @Nullable Contents newestContents;
+
     BatchArchive(NetworkParameters parameters, int partition, SigningKey ledgerKey, HistoryFile history) {
         this.parameters = parameters;
         this.partition = partition;
@@ -93,6 +97,11 @@ public final class BatchArchive {
 
     public long getSealedHeight() {
         return batchPointers.size() - 1L;
+    }
+
+    /** Completes a restoration. */
+    public void loadNewestBatch() {
+        newestContents = batchPointers.isEmpty() ? null : readContents(getSealedHeight());
     }
 
     public long getConfirmedHeight() {
@@ -128,11 +137,16 @@ public final class BatchArchive {
     public BlockPage getBlocks(long height, int cursor) {
         LongArrayList pointers = blockLists.getOrLoad(
                 loadBatch(height).blockListPointer(), pointer -> SnapshotParts.readPointers(openBlob(pointer)));
+        return history.lookUp(source -> readBlocks(source, pointers, cursor));
+    }
+
+    private BlockPage readBlocks(HistorySource source, LongArrayList pointers, int cursor) {
         List<ExportBlock> blocks = new ArrayList<>();
         int next = cursor;
         int entryBytes = 0;
         while (next < pointers.size() && entryBytes < EXPORT_PAGE_BYTES && blocks.size() < EXPORT_PAGE_BLOCKS) {
-            blocks.add(readBlock(pointers.getLong(next++)));
+            blocks.add(ExportBlock.readFrom(
+                    new ByteReader(parameters.networkId(), source.readBlob(pointers.getLong(next++)))));
             entryBytes += blocks.getLast().entryBytes();
         }
         return new BlockPage(blocks, next < pointers.size() ? next : 0);
@@ -176,6 +190,9 @@ public final class BatchArchive {
     }
 
     Contents readContents(long height) {
+        if (newestContents != null && height == getSealedHeight()) {
+            return newestContents;
+        }
         ByteReader reader = openBlob(batchPointers.getLong(Math.toIntExact(height)));
         return new Contents(
                 BatchHeader.readFrom(reader),
@@ -202,7 +219,8 @@ public final class BatchArchive {
         ByteWriter blockList = new ByteWriter();
         SnapshotParts.writePointers(blockList, blockPointers);
         ByteWriter blob = new ByteWriter().write(header).writeList(summaries).writeList(leafPages);
-        batchPointers.add(history.append(blob.writeVarint(history.append(blockList))));
+        newestContents = new Contents(header, summaries, List.copyOf(leafPages), history.append(blockList));
+        batchPointers.add(history.append(blob.writeVarint(newestContents.blockListPointer())));
         lastHeaderHash = header.computeHash(parameters.networkId());
     }
 

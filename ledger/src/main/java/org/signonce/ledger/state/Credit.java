@@ -232,7 +232,7 @@ sealed interface Credit extends Encodable {
 
     /** Tells the spend's partition what a bond has paid of its claim. */
     record ClaimPaymentNotice(Hash spendId, PublicKey payee, long amount) implements Credit {
-        private static final int TAG = 45;
+        static final int TAG = 45;
 
         @Override
         public void writeTo(ByteWriter writer) {
@@ -242,7 +242,7 @@ sealed interface Credit extends Encodable {
 
     /** Tells the spend's partition of a payment of its refund debt ({@code change < 0}), or of a debt of version 1. */
     record DebtNotice(Hash spendId, long change) implements Credit {
-        private static final int TAG = 46;
+        static final int TAG = 46;
 
         @Override
         public void writeTo(ByteWriter writer) {

@@ -3,6 +3,7 @@ package org.signonce.ledger.state;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.SnapshotParts;
@@ -14,6 +15,7 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 
 /** The evidence that this partition has found or received, in order and without duplicates. */
 public final class EvidenceFeed {
@@ -44,11 +46,10 @@ public final class EvidenceFeed {
     }
 
     public List<Evidence> read(long firstIndex, int maxCount) {
-        return pointers.subList((int) Math.min(firstIndex, pointers.size()), pointers.size())
-                .longStream()
-                .limit(maxCount)
-                .mapToObj(pointer -> Evidence.CODEC.decode(networkId, history.read(pointer)))
-                .toList();
+        int fromIndex = (int) Math.min(firstIndex, pointers.size());
+        return DataNotLoaded.mapEach(
+                pointers.subList(fromIndex, Math.min(pointers.size(), fromIndex + maxCount)),
+                pointer -> Evidence.CODEC.decode(networkId, history.read(pointer)));
     }
 
     /** Publishes verified {@code evidence}, unless it repeats an operator and a pair of spends, and convicts. */
@@ -56,12 +57,10 @@ public final class EvidenceFeed {
         if (!registry.isOperator(evidence.operator())) {
             return batch.decide(Outcome.UNKNOWN_OPERATOR);
         }
-        List<Hash> spendIds = Stream.of(
-                        evidence.firstSpend().id(), evidence.secondSpend().id())
-                .sorted()
-                .toList();
-        Hash key = networkId.hash(
-                KEY_DOMAIN, new ByteWriter().write(evidence.operator()).writeList(spendIds));
+        Hash key = computeKey(
+                evidence.operator(),
+                evidence.firstSpend().id(),
+                evidence.secondSpend().id());
         Decision decision = historyIndex.find(HistoryIndex.Kind.EVIDENCE, key, Decision::readFrom);
         if (decision == null) {
             decision = batch.decide(Outcome.APPLIED);
@@ -72,6 +71,11 @@ public final class EvidenceFeed {
             }
         }
         return decision;
+    }
+
+    Hash computeKey(PublicKey operator, Hash firstSpendId, Hash secondSpendId) {
+        List<Hash> spendIds = Stream.of(firstSpendId, secondSpendId).sorted().toList();
+        return networkId.hash(KEY_DOMAIN, new ByteWriter().write(operator).writeList(spendIds));
     }
 
     void save(ByteWriter writer) {

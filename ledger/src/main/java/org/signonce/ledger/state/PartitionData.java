@@ -31,7 +31,7 @@ record PartitionData(
     static PartitionData create(PartitionState.Setup setup, HistoryFile history) {
         NetworkParameters parameters = setup.routing().directory().parameters();
         NetworkId networkId = parameters.networkId();
-        HistoryIndex historyIndex = new HistoryIndex(networkId, history, setup.indexBucketCount(), setup.hashSeed());
+        HistoryIndex historyIndex = new HistoryIndex(networkId, history, setup.hashSeed());
         AccountHistory accountHistory = new AccountHistory(networkId, history, setup.hashSeed());
         Rules rules = new Rules(parameters.batchIntervalMillis());
         Reserves reserves = new Reserves();
@@ -62,9 +62,7 @@ record PartitionData(
     }
 
     List<LongTable> getTables() {
-        return Stream.concat(
-                        Stream.of(historyIndex.getTable(), accounts.getTable(), accountHistory.getTable()),
-                        locks.getTables().stream())
+        return Stream.concat(Stream.of(accounts.getTable(), accountHistory.getTable()), locks.getTables().stream())
                 .toList();
     }
 
@@ -74,7 +72,7 @@ record PartitionData(
         claims.save(writer);
         acquirers.saveFormerKeys(writer);
         writer.write(registry.getPolicy());
-        historyIndex.save(writer);
+
         batch.save(writer);
         archive.save(writer);
         registry.save(writer);
@@ -95,7 +93,11 @@ record PartitionData(
             acquirers.restoreFormerKeys(reader);
             registry.setPolicy((Credit.Policy) Credit.readFrom(reader));
         }
-        historyIndex.restore(reader);
+        if (rulesVersion < 3) {
+            // The bucket count and the seed of the former index.
+            reader.readVarint();
+            reader.readLong();
+        }
         batch.restore(reader);
         spendFeed.restore();
         archive.restore(reader);

@@ -3,10 +3,10 @@ package org.signonce.ledger.state;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
@@ -33,9 +33,8 @@ import org.signonce.runtime.directory.NetworkDirectory;
  * ApplyCredits} commands, {@code FinishBatch} and {@code SealBatch}, in this order, while the next batch is already open.
  */
 public final class PartitionState {
-    /** Neither {@code indexBucketCount} nor {@code hashSeed} affects any decision. */
-    public record Setup(
-            LedgerRouting routing, int partition, SigningKey ledgerKey, int indexBucketCount, long hashSeed) {}
+    /** The {@code hashSeed} affects neither a decision nor the history. */
+    public record Setup(LedgerRouting routing, int partition, SigningKey ledgerKey, long hashSeed) {}
 
     /** @param hasChanged false if the command had no effect, so that it need not be logged */
     public record Result(List<Decision> decisions, boolean hasChanged) {}
@@ -50,20 +49,25 @@ public final class PartitionState {
     private final PolicyPublisher policy;
     private final RulesMigration migration;
     private final PartitionView view;
+    private final Prefetcher prefetcher;
     private @Nullable ClosedBatch closedBatch;
 
-    /** @param commandReader returns the encoded command at a log position */
-    public PartitionState(Setup setup, HistoryFile history, LongFunction<byte[]> commandReader) {
+    public PartitionState(Setup setup, HistoryFile history) {
         this.setup = setup;
         this.parameters = setup.routing().directory().parameters();
         this.history = history;
         data = PartitionData.create(setup, history);
-        settlement = new Settlement(parameters.networkId(), data, commandReader);
+        settlement = new Settlement(parameters.networkId(), data, history::readCommand);
         reversals = new Reversals(parameters.networkId(), data);
         policy = new PolicyPublisher(data);
-        migration = new RulesMigration(parameters.networkId(), data, commandReader);
+        migration = new RulesMigration(parameters.networkId(), data, history::readCommand);
         operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
         view = new PartitionView(data, settlement, reversals, this::getCreditedHeight);
+        prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals);
+    }
+
+    public HistoryIndex getHistoryIndex() {
+        return data.historyIndex();
     }
 
     public Rules getRules() {
@@ -121,6 +125,11 @@ public final class PartitionState {
         }
     }
 
+    /** Makes the lookups that {@link #apply} would make now, and changes nothing. */
+    public void prefetch(Command command) {
+        prefetcher.prefetch(command);
+    }
+
     /** Applies {@code command}, which the caller logs at {@code logPosition} if the result says that it has to. */
     public Result apply(Command command, long logPosition) {
         long initialHistoryBytes = history.getSizeBytes();
@@ -128,7 +137,6 @@ public final class PartitionState {
         int initialHoldCount = data.reserves().getHoldCount();
         List<Decision> decisions = switch (command) {
             case Command.SettleCertificates certificates -> {
-                data.locks().prefetchLocks(certificates.spends());
                 data.accountHistory().prefetchPayees(certificates.spends());
                 yield settlement.settle(certificates, logPosition);
             }
@@ -230,6 +238,7 @@ public final class PartitionState {
                 data.bonds().getTotal(),
                 data.batch().getNetSent());
         closedBatch = new ClosedBatch(parameters.networkId(), history, closure, totals);
+        history.finishBlocks();
     }
 
     private void applyCredits(Command.ApplyCredits page, long logPosition) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.LockNumber;
@@ -179,18 +180,20 @@ public final class PartitionView {
         if (row == RowIndex.NO_ROW || !locks.getEntry(row).terms().owner().equals(request.owner())) {
             row = locks.findFirstRow(request.owner());
         }
-        List<LockStatus> statuses = new ArrayList<>();
+        List<LockEntry> entries = new ArrayList<>();
         int visitedCount = 0;
         while (row != RowIndex.NO_ROW
-                && statuses.size() < OwnerLocksPage.MAX_LOCKS
+                && entries.size() < OwnerLocksPage.MAX_LOCKS
                 && visitedCount++ < MAX_VISITED_LOCKS) {
             LockEntry lock = locks.getEntry(row);
             if (lock.terms().committeeId() == request.committeeId() && isSealed(lock)) {
-                statuses.add(data.archive().describeLock(lock));
+                entries.add(lock);
             }
             row = locks.getNextRow(row);
         }
-        return new OwnerLocksPage(statuses, row == RowIndex.NO_ROW ? null : locks.getId(row));
+        return new OwnerLocksPage(
+                DataNotLoaded.mapEach(entries, data.archive()::describeLock),
+                row == RowIndex.NO_ROW ? null : locks.getId(row));
     }
 
     public SpendStatus getSpendStatus(Spend spend) {

@@ -98,8 +98,7 @@ final class Reversals {
         if (certificate == null || paidAmount == 0) {
             return Outcome.NOT_SETTLED;
         }
-        Hash refundKey = networkId.hash(
-                REFUND_KEY_DOMAIN, new ByteWriter().write(spend.id()).writeLong(signed.nonce()));
+        Hash refundKey = computeRefundKey(spend, signed.nonce());
         Long earlierAmount = historyIndex.find(HistoryIndex.Kind.REFUND, refundKey, ByteReader::readVarint);
         if (earlierAmount != null) {
             return earlierAmount == refund.amount() ? Outcome.APPLIED : Outcome.REFUND_ID_REUSED;
@@ -155,6 +154,11 @@ final class Reversals {
     /** Returns the last batch of the reversal window of {@code spend}, 0 if it has none, or the open batch while it is extended. */
     long getWindowEndHeight(Spend spend, Decision certificate) {
         return spend.isMerchantPayment() ? getWindowEndHeight(spend.payee().key(), certificate) : 0;
+    }
+
+    Hash computeRefundKey(Spend spend, long nonce) {
+        return networkId.hash(
+                REFUND_KEY_DOMAIN, new ByteWriter().write(spend.id()).writeLong(nonce));
     }
 
     private long getWindowEndHeight(PublicKey payee, Decision certificate) {

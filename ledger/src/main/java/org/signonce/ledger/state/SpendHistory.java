@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistorySource;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.MemberSet;
@@ -144,22 +146,56 @@ final class SpendHistory {
 
     /** Returns up to {@code maxCount} ranges that overlap {@code input}. */
     List<SpentRange> findOverlaps(Cursor cursor, Input input, int maxCount) {
-        List<SpentRange> found = new ArrayList<>();
-        searchSubtrees(
-                List.of(new Subtree(0, cursor.rootPointer(), Subtree.INNER), cursor.lastLeaf()),
-                input,
-                maxCount,
-                found);
-        return found;
+        return history.lookUp(source -> {
+            List<SpentRange> found = new ArrayList<>();
+            searchSubtrees(
+                    source,
+                    List.of(new Subtree(0, cursor.rootPointer(), Subtree.INNER), cursor.lastLeaf()),
+                    input,
+                    maxCount,
+                    found);
+            return found;
+        });
     }
 
-    private void searchSubtrees(List<Subtree> subtrees, Input input, int maxCount, List<SpentRange> found) {
+    /** Loads what {@link #add} reads for a rightmost range if no other range is added first. */
+    void prefetchAppend(Cursor cursor) {
+        if (cursor.lastLeaf().rangeCount() == LEAF_CAPACITY && cursor.rootPointer() != HistoryFile.NULL_POINTER) {
+            history.lookUp(source -> findLeaf(source, cursor.rootPointer(), Long.MAX_VALUE));
+        }
+    }
+
+    /** Loads what {@link #add} reads for a range at {@code offset}, whichever other ranges are added first. */
+    void prefetchInsertion(Cursor cursor, long offset) {
+        history.lookUp(source -> {
+            if (cursor.rootPointer() != HistoryFile.NULL_POINTER) {
+                findLeaf(source, cursor.rootPointer(), Long.MAX_VALUE);
+            }
+            Subtree leaf = offset < cursor.lastLeaf().start()
+                    ? findLeaf(source, cursor.rootPointer(), offset)
+                    : cursor.lastLeaf();
+            visitLeaf(source::readBlob, leaf, _ -> true);
+            return leaf;
+        });
+    }
+
+    private Subtree findLeaf(HistorySource source, long rootPointer, long offset) {
+        Subtree subtree = new Subtree(0, rootPointer, Subtree.INNER);
+        while (subtree.rangeCount() == Subtree.INNER) {
+            List<Subtree> children = decodeChildren(source.readBlob(subtree.pointer()));
+            subtree = children.get(findChildIndex(children, offset));
+        }
+        return subtree;
+    }
+
+    private void searchSubtrees(
+            HistorySource source, List<Subtree> subtrees, Input input, int maxCount, List<SpentRange> found) {
         for (int index = findChildIndex(subtrees, input.end() - 1); index >= 0 && found.size() < maxCount; index--) {
             Subtree subtree = subtrees.get(index);
             if (subtree.rangeCount() == Subtree.INNER) {
-                searchSubtrees(readChildren(subtree.pointer()), input, maxCount, found);
+                searchSubtrees(source, decodeChildren(source.readBlob(subtree.pointer())), input, maxCount, found);
             } else {
-                visitLeaf(subtree, range -> {
+                visitLeaf(source::readBlob, subtree, range -> {
                     if (range.offset() < input.end() && input.offset() < range.end()) {
                         found.add(range);
                     }
@@ -180,7 +216,7 @@ final class SpendHistory {
             return List.of(new Subtree(leaf.start(), pointer, leaf.rangeCount() + 1));
         }
         List<SpentRange> ranges = new ArrayList<>(List.of(range));
-        visitLeaf(leaf, ranges::add);
+        visitLeaf(history::read, leaf, ranges::add);
         ranges.sort(Comparator.comparingLong(SpentRange::offset));
         List<SpentRange> upperHalf = ranges.subList(ranges.size() / 2, ranges.size());
         return List.of(
@@ -204,7 +240,7 @@ final class SpendHistory {
         if (subtree.rangeCount() != Subtree.INNER) {
             return replacement.apply(subtree);
         }
-        List<Subtree> children = new ArrayList<>(readChildren(subtree.pointer()));
+        List<Subtree> children = new ArrayList<>(decodeChildren(history.read(subtree.pointer())));
         int index = findChildIndex(children, offset);
         children.addAll(index, copyPath(children.remove(index), offset, replacement));
         int middle = children.size() / 2;
@@ -223,10 +259,10 @@ final class SpendHistory {
     }
 
     /** Passes the leaf's ranges to {@code visitor}, newest blob first, until it returns false. */
-    private void visitLeaf(Subtree leaf, Predicate<SpentRange> visitor) {
+    private void visitLeaf(LongFunction<byte[]> blobReader, Subtree leaf, Predicate<SpentRange> visitor) {
         long pointer = leaf.pointer();
         while (pointer != HistoryFile.NULL_POINTER) {
-            ByteReader reader = new ByteReader(networkId, history.read(pointer));
+            ByteReader reader = new ByteReader(networkId, blobReader.apply(pointer));
             pointer = reader.readVarint();
             while (reader.getRemaining() > 0) {
                 if (!visitor.test(SpentRange.readFrom(reader))) {
@@ -236,8 +272,8 @@ final class SpendHistory {
         }
     }
 
-    private List<Subtree> readChildren(long pointer) {
-        return SnapshotParts.readAll(new ByteReader(networkId, history.read(pointer)), Subtree::readFrom);
+    private List<Subtree> decodeChildren(byte[] blob) {
+        return SnapshotParts.readAll(new ByteReader(networkId, blob), Subtree::readFrom);
     }
 
     private Subtree writeLeaf(long start, List<SpentRange> ranges) {

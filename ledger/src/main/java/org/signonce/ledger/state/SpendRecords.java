@@ -186,12 +186,25 @@ final class SpendRecords {
         MemberSet voters = batch.isVersion2() ? arrival.getVoters() : MemberSet.EMPTY;
         SpendHistory.SpentRange record = new SpendHistory.SpentRange(
                 spend.id(), range.offset(), range.amount(), decision, arrival.logPosition(), arrival.index(), voters);
-        boolean isRightmost = range.offset() >= lock.spentCoins().ranges().getHighestEnd();
-        locks.spend(lock, range, spendHistory.add(lock.historyCursor(), record, isRightmost));
+
+        locks.spend(lock, range, spendHistory.add(lock.historyCursor(), record, isRightmost(lock, range)));
         spendFeed.add(spend, range, lock.terms());
     }
 
-    private List<SpendHistory.SpentRange> findOverlaps(LockEntry lock, Input input, int maxCount) {
+    /** Loads what consuming {@code range} reads. {@code isFirst} if the command consumes no earlier range of {@code lock}. */
+    void prefetchConsumption(LockEntry lock, Input range, boolean isFirst) {
+        if (isFirst && isRightmost(lock, range)) {
+            spendHistory.prefetchAppend(lock.historyCursor());
+        } else {
+            spendHistory.prefetchInsertion(lock.historyCursor(), range.offset());
+        }
+    }
+
+    private static boolean isRightmost(LockEntry lock, Input range) {
+        return range.offset() >= lock.spentCoins().ranges().getHighestEnd();
+    }
+
+    List<SpendHistory.SpentRange> findOverlaps(LockEntry lock, Input input, int maxCount) {
         return lock.spentCoins().ranges().overlaps(input.offset(), input.end())
                 ? spendHistory.findOverlaps(lock.historyCursor(), input, maxCount)
                 : List.of();

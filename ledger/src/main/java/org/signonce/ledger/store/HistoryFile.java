@@ -1,71 +1,76 @@
 package org.signonce.ledger.store;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.history.HistoryExtent;
+import org.signonce.ledger.history.PointerIndex;
+import org.signonce.ledger.history.StreamAppender;
+import org.signonce.ledger.history.StreamStore;
+import org.signonce.ledger.log.MirroredLog;
 import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.runtime.storage.Disk;
-import org.signonce.runtime.storage.DiskFile;
+import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.IoQueue;
 
 /**
- * An append-only file of checksummed blobs, addressed by pointer. It holds the state that would otherwise make memory
+ * An append-only sequence of checksummed blobs, addressed by pointer. It holds the state that would otherwise make memory
  * grow with the number of transfers. All of it is derived from the log, so only a snapshot needs it to be durable.
  *
- * <p>Reads and writes block the event loop. Writes go to the page cache, and settling a spend without a conflict reads
- * nothing.
+ * <p>The event loop reads only from memory. A {@link #lookUp} that needs more throws {@link DataNotLoaded}, and the {@link
+ * HistoryLoader} repeats the whole computation once another thread has run that lookup.
  */
 public final class HistoryFile {
     /** No blob has this pointer. */
     public static final long NULL_POINTER = 0;
 
-    private static final String FILE_NAME = "ledger-history";
     /** A header is the length in one byte, or this byte and the length in four, and then the checksum. */
     private static final int LONG_LENGTH_MARKER = 0xff;
 
-    private static final int MAX_HEADER_BYTES = 1 + 2 * Integer.BYTES;
-    private static final int BUFFER_BYTES = 64 << 10;
-    private static final int READ_AHEAD_BYTES = 256;
+    private static final int READ_AHEAD_BYTES = 128;
 
-    /** Regular syncs keep the writeback of this file from delaying the fsyncs of the log. */
-    private static final int SYNC_INTERVAL_BYTES = 2 << 20;
-
-    private final Disk disk;
-    private final DiskFile file;
-    private final IoQueue ioQueue;
-    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-    private long writtenBytes;
-    private long syncRequestedBytes;
-
-    public HistoryFile(Disk disk, IoQueue ioQueue) {
-        this.disk = disk;
-        this.ioQueue = ioQueue;
-        try {
-            file = disk.open(FILE_NAME);
-        } catch (IOException exception) {
-            throw createFailure("open", exception);
-        }
+    /** Returns exactly {@code length} bytes. */
+    @FunctionalInterface
+    interface ByteSource {
+        byte[] read(long offset, int length);
     }
 
-    /** Discards everything from {@code sizeBytes} on. Returns false, and discards nothing, if the file is shorter. */
-    public boolean truncate(long sizeBytes) {
-        try {
-            if (file.getSize() < sizeBytes) {
-                return false;
-            }
-            file.truncate(sizeBytes);
-        } catch (IOException exception) {
-            throw createFailure("truncate", exception);
-        }
-        buffer.clear();
-        writtenBytes = sizeBytes;
-        syncRequestedBytes = sizeBytes;
-        return true;
+    private final StreamStore store;
+    private final MirroredLog log;
+    private final long lineage;
+    private final StreamAppender blobs;
+    private final StreamAppender keys;
+    private final ByteBuffer header = ByteBuffer.allocate(getHeaderBytes(Integer.MAX_VALUE));
+
+    /** That of the computation in progress. */
+    private @Nullable ReadSet readSet;
+
+    private boolean isRepeatable;
+    private long blockingLookupCount;
+
+    public HistoryFile(StreamStore store, MirroredLog log, HistoryExtent extent, IoQueue writes) {
+        this.store = store;
+        this.log = log;
+        lineage = extent.lineage();
+        blobs = new StreamAppender(store, extent.getHistoryStream(), extent.historyBytes(), writes);
+        keys = new StreamAppender(store, extent.getKeyStream(), extent.keyBytes(), writes);
     }
 
     public long getSizeBytes() {
-        return writtenBytes + buffer.position();
+        return blobs.getSizeBytes();
+    }
+
+    public HistoryExtent getExtent() {
+        return new HistoryExtent(lineage, blobs.getSizeBytes(), keys.getSizeBytes());
+    }
+
+    /** Returns how often the event loop had to read from the disk, because a command made a lookup that was not prefetched. */
+    public long getBlockingLookupCount() {
+        return blockingLookupCount;
     }
 
     /** Appends {@code blob} and returns its pointer. */
@@ -78,83 +83,108 @@ public final class HistoryFile {
         return append(blob.getBuffer(), blob.size());
     }
 
-    private long append(byte[] blob, int length) {
-        long pointer = getSizeBytes() + 1;
-        int framedBytes = MAX_HEADER_BYTES + length;
-        if (framedBytes > buffer.remaining()) {
-            flush(buffer);
-        }
-        boolean isOversized = framedBytes > BUFFER_BYTES;
-        ByteBuffer target = isOversized ? ByteBuffer.allocate(framedBytes) : buffer;
-        target.put((byte) Math.min(length, LONG_LENGTH_MARKER));
-        if (length >= LONG_LENGTH_MARKER) {
-            target.putInt(length);
-        }
-        target.putInt(computeChecksum(blob, length)).put(blob, 0, length);
-        if (isOversized) {
-            flush(target);
-        }
-        return pointer;
+    /** Runs at each batch's close, and not only for a snapshot, so that every replay produces the same bytes. */
+    public void finishBlocks() {
+        blobs.finishBlock();
+        keys.finishBlock();
+    }
+
+    /** Runs {@code onDurable} when everything before the last {@link #finishBlocks} is durable. */
+    public void sync(Runnable onDurable) {
+        blobs.sync(() -> keys.sync(onDurable));
+    }
+
+    /** Frees the memory that holds the {@code durable} part. */
+    public void evict(HistoryExtent durable) {
+        blobs.evictBefore(durable.historyBytes());
+        keys.evictBefore(durable.keyBytes());
     }
 
     public byte[] read(long pointer) {
+        return lookUp(source -> source.readBlob(pointer));
+    }
+
+    public byte[] readCommand(long position) {
+        return lookUp(source -> source.readCommand(position));
+    }
+
+    /** Evaluates {@code lookup}, which another thread may run too, and which therefore uses no mutable state. */
+    public <T extends @Nullable Object> T lookUp(Function<HistorySource, T> lookup) {
+        ReadSet current = readSet != null ? readSet : createReadSet();
+        try {
+            return lookup.apply(current);
+        } catch (DataNotLoaded miss) {
+            if (isRepeatable) {
+                current.addMissedLookup(lookup::apply);
+                throw miss;
+            }
+        }
+        blockingLookupCount++;
+        current.addMissedLookup(lookup::apply);
+        try {
+            return lookup.apply(store.callBlocking(current::loadMissedLookups));
+        } catch (IOException | DataNotLoaded exception) {
+            throw new IllegalStateException("a command needs history that this node cannot read", exception);
+        }
+    }
+
+    /** Runs {@code change}, which cannot be repeated, so that a lookup blocks instead of throwing. */
+    public <T> T runChange(Supplier<T> change) {
+        return run(readSet, /* canRepeat= */ false, change);
+    }
+
+    public ReadSet createReadSet() {
+        return new ReadSet(blobs, log);
+    }
+
+    <T> T run(@Nullable ReadSet loaded, boolean canRepeat, Supplier<T> computation) {
+        ReadSet outerReadSet = readSet;
+        boolean isOuterRepeatable = isRepeatable;
+        readSet = loaded;
+        isRepeatable = canRepeat;
+        try {
+            return computation.get();
+        } finally {
+            readSet = outerReadSet;
+            isRepeatable = isOuterRepeatable;
+        }
+    }
+
+    void appendKey(long keyHash, long pointer) {
+        keys.append(PointerIndex.encodeEntry(keyHash, pointer), PointerIndex.ENTRY_BYTES);
+    }
+
+    static byte[] readBlob(ByteSource source, long sizeBytes, long pointer) {
         long offset = pointer - 1;
-        ByteBuffer head = offset >= writtenBytes
-                ? buffer.slice((int) (offset - writtenBytes), (int) (getSizeBytes() - offset))
-                : ByteBuffer.wrap(readBytes(offset, READ_AHEAD_BYTES));
+        int headBytes = Math.clamp(sizeBytes - offset, 0, READ_AHEAD_BYTES);
+        ByteBuffer head = ByteBuffer.wrap(source.read(offset, headBytes));
         int shortLength = Byte.toUnsignedInt(head.get());
         int length = shortLength == LONG_LENGTH_MARKER ? head.getInt() : shortLength;
         int checksum = head.getInt();
-        if (length >= 0 && offset + head.position() + length <= getSizeBytes()) {
-            byte[] blob;
-            if (length <= head.remaining()) {
-                blob = new byte[length];
-                head.get(blob);
-            } else {
-                blob = readBytes(offset + head.position(), length);
-            }
+        if (length >= 0 && offset + head.position() + length <= sizeBytes) {
+            byte[] blob = length <= head.remaining()
+                    ? Arrays.copyOfRange(head.array(), head.position(), head.position() + length)
+                    : source.read(offset + head.position(), length);
             if (computeChecksum(blob, length) == checksum) {
                 return blob;
             }
         }
-        throw new IllegalStateException(
-                "%s is corrupt at offset=%d; delete the file to rebuild it from the log".formatted(FILE_NAME, offset));
+        throw new CorruptDataException("the history has no intact blob at offset=" + offset);
     }
 
-    /** Runs {@code onDurable} when every blob appended so far is durable. */
-    public void sync(Runnable onDurable) {
-        flush(buffer);
-        ioQueue.run(
-                () -> {
-                    file.sync();
-                    disk.syncDirectory();
-                },
-                onDurable);
+    static int getHeaderBytes(int length) {
+        return 1 + (length >= LONG_LENGTH_MARKER ? 2 : 1) * Integer.BYTES;
     }
 
-    private void flush(ByteBuffer source) {
-        int length = source.position();
-        try {
-            file.write(writtenBytes, source.flip());
-        } catch (IOException exception) {
-            throw createFailure("write", exception);
+    private long append(byte[] blob, int length) {
+        long pointer = getSizeBytes() + 1;
+        header.clear().put((byte) Math.min(length, LONG_LENGTH_MARKER));
+        if (length >= LONG_LENGTH_MARKER) {
+            header.putInt(length);
         }
-        source.clear();
-        writtenBytes += length;
-        if (writtenBytes - syncRequestedBytes >= SYNC_INTERVAL_BYTES) {
-            syncRequestedBytes = writtenBytes;
-            ioQueue.run(file::sync, () -> {});
-        }
-    }
-
-    private byte[] readBytes(long offset, int length) {
-        ByteBuffer target = ByteBuffer.allocate(length);
-        try {
-            file.read(offset, target);
-        } catch (IOException exception) {
-            throw createFailure("read", exception);
-        }
-        return target.array();
+        blobs.append(header.putInt(computeChecksum(blob, length)).array(), getHeaderBytes(length));
+        blobs.append(blob, length);
+        return pointer;
     }
 
     private static int computeChecksum(byte[] blob, int length) {
@@ -162,9 +192,5 @@ public final class HistoryFile {
         checksum.update(blob, 0, length);
         // The complement makes a zero-filled region fail the check.
         return ~(int) checksum.getValue();
-    }
-
-    private static UncheckedIOException createFailure(String action, IOException cause) {
-        return new UncheckedIOException("cannot %s %s".formatted(action, FILE_NAME), cause);
     }
 }

@@ -1,9 +1,15 @@
 package org.signonce.ledger.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.HistoryExtent;
+import org.signonce.ledger.history.PointerQuery;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -11,8 +17,8 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
 /**
- * A hash map in the history file whose memory use is fixed. Each bucket is a chain of blobs from newest to oldest, and
- * memory holds only its head and a 16-bit Bloom filter, which answers most lookups of absent keys.
+ * A map whose entries are blobs of the history. The {@link PointerIndex} locates those that a snapshot covers, and memory the
+ * newer ones, so a crash never leaves an entry on disk that the log does not justify.
  */
 public final class HistoryIndex {
     /** Separates the key spaces, so that a client cannot read one kind of value as another. */
@@ -30,33 +36,42 @@ public final class HistoryIndex {
         }
     }
 
-    private static final int POINTER_BITS = 48;
-    private static final long POINTER_MASK = (1L << POINTER_BITS) - 1;
+    /** The entries since one snapshot: the newest of each key hash, and the previous one of each that has one. */
+    private record Generation(
+            HistoryExtent start, Long2LongOpenHashMap pointersByHash, Long2LongOpenHashMap previousPointers) {}
+
+    /** The open generation, and the one whose snapshot is being written or indexed. */
+    private static final int MAX_GENERATION_COUNT = 2;
 
     private final NetworkId networkId;
     private final HistoryFile history;
-    private final LongTable buckets = new LongTable(1);
-    private int bucketCount;
-    private long seed;
+    private final long seed;
 
-    public HistoryIndex(NetworkId networkId, HistoryFile history, int bucketCount, long seed) {
+    /** From newest to oldest. */
+    private final List<Generation> generations = new ArrayList<>();
+
+    /** @param seed a secret, so that nobody can choose keys that share a probe sequence */
+    public HistoryIndex(NetworkId networkId, HistoryFile history, long seed) {
         this.networkId = networkId;
         this.history = history;
-        this.bucketCount = bucketCount;
         this.seed = seed;
+        startGeneration();
     }
 
     /** Adds or replaces the value of {@code key}. */
     public void put(Kind kind, Hash key, Encodable value) {
-        long hash = HashCommon.murmurHash3(key.word0() ^ seed);
-        long bucket = buckets.get(getBucketIndex(hash), 0);
-        ByteWriter blob = new ByteWriter()
-                .writeVarint(bucket & POINTER_MASK)
+        long keyHash = computeKeyHash(kind.id, key.word0());
+        // Earlier releases chained entries through the first field.
+        long pointer = history.append(new ByteWriter()
+                .writeVarint(HistoryFile.NULL_POINTER)
                 .writeByte(kind.id)
                 .write(key)
-                .write(value);
-        long pointer = history.append(blob);
-        buckets.set(getBucketIndex(hash), 0, (bucket & ~POINTER_MASK) | getFilterBit(hash) | pointer);
+                .write(value));
+        long previousPointer = generations.getFirst().pointersByHash().put(mixHash(keyHash), pointer);
+        if (previousPointer != HistoryFile.NULL_POINTER) {
+            generations.getFirst().previousPointers().put(pointer, previousPointer);
+        }
+        history.appendKey(keyHash, pointer);
     }
 
     public <T> @Nullable T find(Kind kind, Hash key, Function<ByteReader, T> valueReader) {
@@ -68,39 +83,74 @@ public final class HistoryIndex {
         return find(kind, word0, key -> key.word0() == word0 && key.word1() == word1, valueReader);
     }
 
+    /** Loads what {@link #find} will read. */
+    public void prefetch(Kind kind, Hash key) {
+        find(kind, key, reader -> reader);
+    }
+
+    /** Call this as a snapshot starts, which requires that the previous one is durable. */
+    public void startGeneration() {
+        generations.addFirst(
+                new Generation(history.getExtent(), new Long2LongOpenHashMap(), new Long2LongOpenHashMap()));
+        if (generations.size() > MAX_GENERATION_COUNT) {
+            generations.removeLast();
+        }
+    }
+
+    /** Frees the entries that are in the first {@code indexedKeyBytes} of the key stream. */
+    public void forgetIndexed(long indexedKeyBytes) {
+        if (generations.size() > 1 && generations.getFirst().start().keyBytes() <= indexedKeyBytes) {
+            generations.removeLast();
+        }
+    }
+
+    static long computeKeyHash(int kindId, long word0) {
+        return word0 + kindId;
+    }
+
     private <T> @Nullable T find(
             Kind kind, long word0, Predicate<Hash> keyFilter, Function<ByteReader, T> valueReader) {
-        long hash = HashCommon.murmurHash3(word0 ^ seed);
-        long bucket = buckets.get(getBucketIndex(hash), 0);
-        long pointer = (bucket & getFilterBit(hash)) == 0 ? HistoryFile.NULL_POINTER : bucket & POINTER_MASK;
-        while (pointer != HistoryFile.NULL_POINTER) {
-            ByteReader reader = new ByteReader(networkId, history.read(pointer));
-            pointer = reader.readVarint();
-            if (reader.readByte() == kind.id && keyFilter.test(Hash.readFrom(reader))) {
-                return valueReader.apply(reader);
+        long keyHash = computeKeyHash(kind.id, word0);
+        Predicate<ByteReader> hasKey = reader -> {
+            reader.readVarint();
+            return reader.readByte() == kind.id && keyFilter.test(Hash.readFrom(reader));
+        };
+        for (Generation generation : generations) {
+            long pointer = generation.pointersByHash().get(mixHash(keyHash));
+            while (pointer != HistoryFile.NULL_POINTER) {
+                ByteReader reader = new ByteReader(networkId, history.read(pointer));
+                pointer = generation.previousPointers().get(pointer);
+                if (hasKey.test(reader)) {
+                    return valueReader.apply(reader);
+                }
             }
         }
-        return null;
+        HistoryExtent indexed = generations.getLast().start();
+        return indexed.keyBytes() == 0
+                ? null
+                : history.lookUp(source -> findIndexed(source, indexed, keyHash, hasKey))
+                        .map(valueReader)
+                        .orElse(null);
     }
 
-    public LongTable getTable() {
-        return buckets;
+    private Optional<ByteReader> findIndexed(
+            HistorySource source, HistoryExtent indexed, long keyHash, Predicate<ByteReader> hasKey) {
+        long maxPointer = indexed.historyBytes();
+        while (true) {
+            long pointer =
+                    source.findPointer(new PointerQuery(indexed.lineage(), indexed.keyBytes(), keyHash, maxPointer));
+            if (pointer == HistoryFile.NULL_POINTER) {
+                return Optional.empty();
+            }
+            ByteReader reader = new ByteReader(networkId, source.readBlob(pointer));
+            if (hasKey.test(reader)) {
+                return Optional.of(reader);
+            }
+            maxPointer = pointer - 1;
+        }
     }
 
-    public void save(ByteWriter writer) {
-        writer.writeVarint(bucketCount).writeLong(seed);
-    }
-
-    public void restore(ByteReader reader) {
-        bucketCount = SnapshotParts.readInt(reader);
-        seed = reader.readLong();
-    }
-
-    private int getBucketIndex(long hash) {
-        return (int) ((hash >>> 4) % bucketCount);
-    }
-
-    private static long getFilterBit(long hash) {
-        return 1L << (POINTER_BITS + (int) (hash & 15));
+    private long mixHash(long keyHash) {
+        return HashCommon.murmurHash3(keyHash ^ seed);
     }
 }

@@ -6,14 +6,12 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistoryFixture;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.runtime.simulated.Simulation;
-import org.signonce.runtime.storage.Storage;
 
 class AccountHistoryTest {
     /** Exceeds the interval of the highest checkpoint level. */
@@ -26,9 +24,8 @@ class AccountHistoryTest {
         Random random = new Random(1);
         NetworkId networkId = new NetworkId(Hash.ZERO);
         PublicKey account = SigningKey.generate(random).getPublicKey();
-        Storage storage =
-                new Simulation(1, networkId).addClientMachine("ledger").boot().getStorage();
-        var accounts = new AccountHistory(networkId, new HistoryFile(storage.getDisk(), storage.createIoQueue()), 7);
+
+        var accounts = new AccountHistory(networkId, new HistoryFixture().history, 7);
         for (int index = 1; index <= MOVEMENT_COUNT; index++) {
             accounts.add(
                     account, Math.ceilDiv(index, MOVEMENTS_PER_BATCH), new StoredMovement.Payment(index, 1, 0, false));

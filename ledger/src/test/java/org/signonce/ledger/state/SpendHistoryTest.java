@@ -2,7 +2,6 @@ package org.signonce.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,16 +11,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistoryFixture;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.runtime.simulated.Simulation;
-import org.signonce.runtime.storage.Disk;
-import org.signonce.runtime.storage.DiskFile;
-import org.signonce.runtime.storage.Storage;
 
 class SpendHistoryTest {
     private static final int RANGE_COUNT = 20_000;
@@ -31,15 +27,12 @@ class SpendHistoryTest {
 
     private final Random random = new Random(1);
     private final NetworkId networkId = new NetworkId(Hash.ZERO);
-    private int readCount;
 
     @ParameterizedTest
     @ValueSource(strings = {"ascending", "descending", "shuffled", "two streams"})
     void lookupsAreExactAndBoundedInAnyArrivalOrder(String order) {
-        Storage storage =
-                new Simulation(1, networkId).addClientMachine("ledger").boot().getStorage();
-        SpendHistory spends = new SpendHistory(
-                networkId, new HistoryFile(countReads(Disk.class, storage.getDisk()), storage.createIoQueue()));
+        HistoryFixture fixture = new HistoryFixture();
+        SpendHistory spends = new SpendHistory(networkId, fixture.history);
         SpendHistory.Cursor cursor = new SpendHistory.Cursor(
                 new SpendHistory.Subtree(0, HistoryFile.NULL_POINTER, 0), HistoryFile.NULL_POINTER);
         int highestIndex = -1;
@@ -57,22 +50,25 @@ class SpendHistoryTest {
             highestIndex = Math.max(highestIndex, index);
         }
 
+        SpendHistory.Cursor filled = cursor;
         for (int lookup = 0; lookup < 5000; lookup++) {
             Input input = new Input(Hash.ZERO, random.nextInt(10 * RANGE_COUNT + 20), random.nextInt(1, 30));
             List<Integer> expected = IntStream.range((int) input.offset() / 10, RANGE_COUNT)
                     .takeWhile(index -> 10L * index + 3 < input.end())
                     .boxed()
                     .toList();
-            readCount = 0;
+
             assertThat(spends.findOverlaps(cursor, input, 8))
                     .extracting(SpendHistory.SpentRange::bundleIndex)
                     .containsExactlyInAnyOrderElementsOf(expected);
-            assertThat(readCount).isLessThanOrEqualTo(MAX_READS_PER_LOOKUP);
+            assertThat(fixture.countReads(() -> spends.findOverlaps(filled, input, 8)))
+                    .isLessThanOrEqualTo(MAX_READS_PER_LOOKUP);
         }
-        readCount = 0;
+
         assertThat(spends.findOverlaps(cursor, new Input(Hash.ZERO, 0, 5 * RANGE_COUNT), 4))
                 .hasSize(4);
-        assertThat(readCount).isBetween(1, MAX_READS_PER_LOOKUP);
+        assertThat(fixture.countReads(() -> spends.findOverlaps(filled, new Input(Hash.ZERO, 0, 5 * RANGE_COUNT), 4)))
+                .isBetween(1, MAX_READS_PER_LOOKUP);
     }
 
     private List<Integer> arrangeIndexes(String order) {
@@ -85,15 +81,5 @@ class SpendHistoryTest {
             default -> {}
         }
         return indexes;
-    }
-
-    /** Wraps a disk, and each file that it opens, to count the calls of {@code read}. */
-    private <T> T countReads(Class<T> type, T target) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    readCount += method.getName().equals("read") ? 1 : 0;
-                    Object result = method.invoke(target, arguments);
-                    return result instanceof DiskFile file ? countReads(DiskFile.class, file) : result;
-                }));
     }
 }

@@ -1,14 +1,18 @@
 package org.signonce.runtime.simulated;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.DiskFile;
 
@@ -20,6 +24,8 @@ public final class SimulatedDisk implements Disk {
     private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<Consumer<Map<String, SimulatedFile>>> unsyncedEntries = new ArrayList<>();
     private int operationsUntilCrash = -1;
+    private @Nullable SimulatedDisk secondDisk;
+    private boolean isAbsent;
     private boolean isFull;
     private boolean isNextSyncFailing;
     private boolean isSyncIgnored;
@@ -34,6 +40,15 @@ public final class SimulatedDisk implements Disk {
     /** While full, a write stores half of its bytes and fails. */
     public void setFull(boolean isFull) {
         this.isFull = isFull;
+    }
+
+    /** While absent, like a volume that is not mounted, the disk shows no file and every change fails. */
+    public void setAbsent(boolean isAbsent) {
+        this.isAbsent = isAbsent;
+    }
+
+    void setSecondDisk(SimulatedDisk secondDisk) {
+        this.secondDisk = secondDisk;
     }
 
     /** Fails the next file sync. Its data stays readable until a power loss, but never becomes durable. */
@@ -53,6 +68,12 @@ public final class SimulatedDisk implements Disk {
             throw new IllegalArgumentException("file %s has no byte at offset %d".formatted(fileName, offset));
         }
         file.flipBit(offset);
+    }
+
+    /** Returns 0 if the file does not exist. */
+    public int getFileSize(String fileName) {
+        SimulatedFile file = visibleFiles.get(fileName);
+        return file == null ? 0 : file.getSize();
     }
 
     /** Returns a backup of the durable state, for {@link SimulatedMachine#replaceDisk}. */
@@ -96,12 +117,12 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public boolean exists(String fileName) {
-        return visibleFiles.containsKey(fileName);
+        return !isAbsent && visibleFiles.containsKey(fileName);
     }
 
     @Override
     public List<String> listFiles() {
-        return List.copyOf(visibleFiles.keySet());
+        return isAbsent ? List.of() : List.copyOf(visibleFiles.keySet());
     }
 
     @Override
@@ -138,6 +159,20 @@ public final class SimulatedDisk implements Disk {
                                 .sum());
     }
 
+    /** Every path leads to {@link SimulatedMachine#getSecondDisk}. */
+    @Override
+    public Disk resolveDirectory(String path) {
+        return Objects.requireNonNull(secondDisk, "the disk belongs to no running machine");
+    }
+
+    @Override
+    public @Nullable String getPath() {
+        return null;
+    }
+
+    @Override
+    public void attachResource(Closeable resource) {}
+
     @Override
     public String toString() {
         return "the simulated disk";
@@ -150,6 +185,9 @@ public final class SimulatedDisk implements Disk {
     }
 
     private void countOperation() {
+        if (isAbsent) {
+            throw new UncheckedIOException(new InjectedIoException("No such file or directory"));
+        }
         if (operationsUntilCrash >= 0 && --operationsUntilCrash < 0) {
             throw new SimulatedCrash();
         }

@@ -14,6 +14,7 @@ public final class SimulatedMachine {
     private final Simulation simulation;
     private final Endpoint endpoint;
     private final @Nullable String organization;
+    private final SimulatedDisk secondDisk = new SimulatedDisk();
     private SimulatedDisk disk = new SimulatedDisk();
     private @Nullable SimulatedEnvironment environment;
     private @Nullable String haltReason;
@@ -36,6 +37,7 @@ public final class SimulatedMachine {
         requireStopped();
         hasPower = true;
         haltReason = null;
+        disk.setSecondDisk(secondDisk);
         environment = new SimulatedEnvironment(simulation, this);
         return environment;
     }
@@ -56,6 +58,9 @@ public final class SimulatedMachine {
         hasPower = false;
         stopProcess(false);
         disk.losePower(simulation.getRandom());
+        if (!secondDisk.listFiles().isEmpty()) {
+            secondDisk.losePower(simulation.getRandom());
+        }
     }
 
     /** Cuts the power just before the modifying disk operation that follows {@code operationCount} more of them. */
@@ -125,6 +130,11 @@ public final class SimulatedMachine {
 
     public SimulatedDisk getDisk() {
         return disk;
+    }
+
+    /** Returns the volume outside the data directory, which outlives {@link #replaceDisk}. */
+    public SimulatedDisk getSecondDisk() {
+        return secondDisk;
     }
 
     void handleHalt(String reason, @Nullable Throwable cause) {

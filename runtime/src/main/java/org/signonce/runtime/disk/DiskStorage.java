@@ -2,17 +2,22 @@ package org.signonce.runtime.disk;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.RepairableLog;
 import org.signonce.runtime.storage.SnapshotWriter;
 import org.signonce.runtime.storage.Storage;
 import org.signonce.runtime.storage.StorageException;
@@ -21,6 +26,7 @@ import org.signonce.runtime.storage.StorageException;
 public final class DiskStorage implements Storage {
     public static final long DEFAULT_SEGMENT_BYTES = 32 << 20;
 
+    private static final int MAX_SMALL_SNAPSHOT_BYTES = 4 << 20;
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,128}");
 
     private final Environment environment;
@@ -28,7 +34,8 @@ public final class DiskStorage implements Storage {
     private final Supplier<IoQueue> queueFactory;
     private final long segmentBytes;
     private final IoQueue snapshotQueue;
-    private final Set<String> openLogNames = new HashSet<>();
+    private final NavigableMap<String, RepairableLog> openLogs = new TreeMap<>();
+    private final Map<String, byte[]> smallSnapshots = new ConcurrentHashMap<>();
     private long nextWriterId;
 
     /** Removes unfinished snapshots. A log starts a new segment when its last one holds {@code segmentBytes}. */
@@ -69,30 +76,41 @@ public final class DiskStorage implements Storage {
         if (listLogs().contains(name)) {
             throw new StorageException("log %s already exists in %s".formatted(name, disk));
         }
-        return loadLog(name, true);
+        return loadLog(name, segments -> {
+            runBlocking(() -> segments.create(environment.getRandom().nextLong()));
+            return 0;
+        });
     }
 
     @Override
     public RecordLog openLog(String name) {
-        return loadLog(name, false);
+        return loadLog(name, segments -> callBlocking(() -> segments.recover(/* keepsDamage= */ false)));
     }
 
-    private RecordLog loadLog(String name, boolean isNew) {
+    @Override
+    public RepairableLog openLogForRepair(String name) {
+        return loadLog(name, segments -> callBlocking(() -> segments.recover(/* keepsDamage= */ true)));
+    }
+
+    @Override
+    public NavigableMap<String, RepairableLog> getOpenLogs() {
+        return Collections.unmodifiableNavigableMap(openLogs);
+    }
+
+    /** @param loader returns the end position */
+    private RepairableLog loadLog(String name, ToLongFunction<SegmentSet> loader) {
         requireClosedLog(name);
         SegmentSet segments = new SegmentSet(disk, name, segmentBytes);
-        long endPosition = 0;
+        long endPosition;
         try {
-            if (isNew) {
-                runBlocking(() -> segments.create(environment.getRandom().nextLong()));
-            } else {
-                endPosition = callBlocking(segments::recover);
-            }
+            endPosition = loader.applyAsLong(segments);
         } catch (StorageException exception) {
             runBlocking(segments::close);
             throw exception;
         }
-        openLogNames.add(name);
-        return new SegmentedLog(environment, this, segments, endPosition, () -> openLogNames.remove(name));
+        var log = new SegmentedLog(environment, this, segments, endPosition, () -> openLogs.remove(name));
+        openLogs.put(name, log);
+        return log;
     }
 
     @Override
@@ -120,18 +138,29 @@ public final class DiskStorage implements Storage {
 
     @Override
     public void writeSnapshotBlocking(String name, byte[] content) {
-        runBlocking(() -> createSnapshotFile(name).writeAndCommit(content));
+        runBlocking(() -> createSnapshotFile(name).writeAndCommit(retainIfSmall(name, content)));
     }
 
     @Override
     public void writeSnapshot(String name, byte[] content, Runnable onDurable) {
         SnapshotFile file = createSnapshotFile(name);
+        retainIfSmall(name, content);
         snapshotQueue.run(() -> file.writeAndCommit(content), onDurable);
+    }
+
+    @Override
+    public boolean tryRewriteSnapshot(String name) {
+        byte[] content = smallSnapshots.get(name);
+        if (content != null) {
+            writeSnapshot(name, content, () -> {});
+        }
+        return content != null;
     }
 
     @Override
     public SnapshotWriter beginSnapshot(String name) {
         SnapshotFile file = createSnapshotFile(name);
+        smallSnapshots.remove(name);
         return new SnapshotWriter() {
             @Override
             public void write(byte[] chunk, Runnable onWritten) {
@@ -153,13 +182,20 @@ public final class DiskStorage implements Storage {
     @Override
     public Optional<byte[]> readSnapshot(String name) {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
-        return readSnapshotChunks(name, content::writeBytes) ? Optional.of(content.toByteArray()) : Optional.empty();
+        if (!readSnapshotChunks(name, content::writeBytes)) {
+            return Optional.empty();
+        }
+        // A queued write is newer than the file.
+        if (!smallSnapshots.containsKey(name)) {
+            retainIfSmall(name, content.toByteArray());
+        }
+        return Optional.of(content.toByteArray());
     }
 
     @Override
     public boolean readSnapshotChunks(String name, Consumer<byte[]> consumer) {
         requireValidName(name);
-        return callBlocking(() -> SnapshotFile.readChunks(disk, name, consumer));
+        return callBlocking(() -> SnapshotFile.readChunks(disk, name + SnapshotFile.SUFFIX, consumer));
     }
 
     @Override
@@ -170,6 +206,7 @@ public final class DiskStorage implements Storage {
     @Override
     public void deleteSnapshot(String name, Runnable onDurable) {
         requireValidName(name);
+        smallSnapshots.remove(name);
         snapshotQueue.run(
                 () -> {
                     disk.delete(name + SnapshotFile.SUFFIX);
@@ -188,6 +225,11 @@ public final class DiskStorage implements Storage {
         return queueFactory.get();
     }
 
+    private byte[] retainIfSmall(String name, byte[] content) {
+        smallSnapshots.compute(name, (_, _) -> content.length <= MAX_SMALL_SNAPSHOT_BYTES ? content : null);
+        return content;
+    }
+
     private SnapshotFile createSnapshotFile(String name) {
         requireValidName(name);
         return new SnapshotFile(disk, name, nextWriterId++);
@@ -203,7 +245,7 @@ public final class DiskStorage implements Storage {
 
     private void requireClosedLog(String name) {
         requireValidName(name);
-        if (openLogNames.contains(name)) {
+        if (openLogs.containsKey(name)) {
             throw new IllegalStateException("log %s is open".formatted(name));
         }
     }

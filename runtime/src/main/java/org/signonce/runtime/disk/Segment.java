@@ -120,16 +120,26 @@ record Segment(String fileName, DiskFile file, long startPosition, long salt) {
      * Returns the position after the last valid record, and writes the last group commit again. After a failed fsync,
      * Linux keeps the data readable but marks it clean, so without the rewrite no later fsync would persist it.
      *
-     * @throws CorruptDataException if a later group commit exists, which proves that the invalid record was durable
+     * @param keepsDamage whether to continue after an invalid record that a later group commit proves to have been durable
+     * @throws CorruptDataException if there is such a record, unless {@code keepsDamage}
      */
-    long recoverEndPosition() throws IOException {
+    long recoverEndPosition(boolean keepsDamage) throws IOException {
         long limitPosition = startPosition + file.getSize() - HEADER_BYTES;
         long[] lastPosition = {startPosition};
-        long endPosition = readRecords(startPosition, limitPosition, SEARCH_BUFFER_BYTES, entry -> {
-            lastPosition[0] = entry.position();
-            return true;
-        });
-        requireNoLaterCommit(endPosition, limitPosition);
+        long endPosition;
+        long commitPosition = startPosition;
+        do {
+            endPosition = readRecords(commitPosition, limitPosition, SEARCH_BUFFER_BYTES, entry -> {
+                lastPosition[0] = entry.position();
+                return true;
+            });
+            commitPosition = findLaterCommit(endPosition, limitPosition);
+            if (commitPosition >= 0 && !keepsDamage) {
+                throw new CorruptDataException(
+                        "log segment %s is damaged at position %d, before a later commit at position %d"
+                                .formatted(fileName, endPosition, commitPosition));
+            }
+        } while (commitPosition >= 0);
         if (endPosition > startPosition) {
             ByteBuffer header = ByteBuffer.allocate(RECORD_HEADER_BYTES);
             file.read(toFileOffset(lastPosition[0]), header);
@@ -141,7 +151,8 @@ record Segment(String fileName, DiskFile file, long startPosition, long salt) {
         return endPosition;
     }
 
-    private void requireNoLaterCommit(long endPosition, long limitPosition) throws IOException {
+    /** Returns the first valid record of a group commit that starts after {@code endPosition}, or -1. */
+    long findLaterCommit(long endPosition, long limitPosition) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(limitPosition - endPosition, 0, SEARCH_BUFFER_BYTES));
         int stride = SEARCH_BUFFER_BYTES - RECORD_HEADER_BYTES;
         for (long base = endPosition + 1; base < limitPosition; base += stride) {
@@ -151,12 +162,11 @@ record Segment(String fileName, DiskFile file, long startPosition, long salt) {
                 if (isValidHeader(buffer, index, position, limitPosition)
                         && position - buffer.getInt(index + 4) > endPosition
                         && readRecords(position, limitPosition, RECORD_HEADER_BYTES, _ -> false) > position) {
-                    throw new CorruptDataException(
-                            "log segment %s is damaged at position %d, before a later commit at position %d"
-                                    .formatted(fileName, endPosition, position));
+                    return position;
                 }
             }
         }
+        return -1;
     }
 
     private boolean isValidHeader(ByteBuffer buffer, int index, long position, long limitPosition) {

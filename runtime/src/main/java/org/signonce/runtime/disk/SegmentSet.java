@@ -5,16 +5,21 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.MissingDataException;
+import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.RecordLog.Entry;
 
 /**
@@ -37,6 +42,7 @@ final class SegmentSet {
     private final long segmentBytes;
     private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final Deque<String> spareFileNames = new ArrayDeque<>();
+    private volatile long closedPosition = -1;
     private ByteBuffer groupBuffer = ByteBuffer.allocate(0);
 
     SegmentSet(Disk disk, String name, long segmentBytes) {
@@ -57,16 +63,41 @@ final class SegmentSet {
     }
 
     /** Opens the existing segments, removes a torn tail and returns the end position. */
-    long recover() throws IOException {
+    long recover(boolean keepsDamage) throws IOException {
+        Map<Long, CorruptDataException> damagedHeaders = new TreeMap<>();
         for (String fileName : listFiles(disk, name, SEGMENT_SUFFIX)) {
             long startPosition = Long.parseLong(fileName, name.length() + 1, name.length() + 17, 16);
-            segments.put(startPosition, Segment.open(disk, fileName, startPosition));
+            try {
+                segments.put(startPosition, Segment.open(disk, fileName, startPosition));
+            } catch (CorruptDataException exception) {
+                damagedHeaders.put(startPosition, exception);
+            }
+        }
+        for (Map.Entry<Long, CorruptDataException> damaged : damagedHeaders.entrySet()) {
+            if (!keepsDamage || segments.isEmpty()) {
+                throw damaged.getValue();
+            }
+            // Every segment has the same salt.
+            String fileName = formatFileName(damaged.getKey(), SEGMENT_SUFFIX);
+            segments.put(
+                    damaged.getKey(),
+                    new Segment(
+                            fileName,
+                            disk.open(fileName),
+                            damaged.getKey(),
+                            getLastSegment().salt()));
         }
         if (segments.isEmpty()) {
             throw new MissingDataException("log %s does not exist in %s".formatted(name, disk));
         }
         spareFileNames.addAll(listFiles(disk, name, SPARE_SUFFIX));
-        long endPosition = getLastSegment().recoverEndPosition();
+        if (keepsDamage
+                && segments.size() == 2
+                && segments.firstEntry().getValue().file().getSize() == Segment.HEADER_BYTES) {
+            // A crash interrupted skipTo.
+            deleteBefore(segments.lastKey());
+        }
+        long endPosition = getLastSegment().recoverEndPosition(keepsDamage);
         truncateFrom(endPosition);
         return endPosition;
     }
@@ -76,10 +107,105 @@ final class SegmentSet {
         return Objects.requireNonNullElseGet(segments.floorKey(position), segments::firstKey);
     }
 
+    void closeSegment(long position) {
+        closedPosition = Math.max(closedPosition, position);
+    }
+
+    long getSegmentEnd(long position, long limitPosition) {
+        return Math.min(limitPosition, Objects.requireNonNullElse(segments.higherKey(position), limitPosition));
+    }
+
+    void restoreHeaders(long fromPosition) throws IOException {
+        for (Segment segment : segments.tailMap(fromPosition).values()) {
+            ByteBuffer header = ByteBuffer.allocate(Segment.HEADER_BYTES);
+            ByteBuffer expected = Segment.encodeHeader(segment.startPosition(), segment.salt());
+            segment.file().read(0, header);
+            if (!header.flip().equals(expected)) {
+                segment.file().write(0, expected);
+                segment.file().sync();
+            }
+        }
+    }
+
+    long verify(long fromPosition, long toPosition, long limitPosition) {
+        long[] position = {fromPosition};
+        try {
+            readRecords(
+                    fromPosition,
+                    limitPosition,
+                    toPosition - fromPosition,
+                    entry -> position[0] = entry.getNextPosition());
+        } catch (CorruptDataException | IOException _) {
+            // An unreadable sector is damage too.
+        }
+        return position[0];
+    }
+
+    /** Returns the last record, which damage before it does not hide, or null if the log is empty. */
+    @Nullable
+    Entry readLastRecord(long endPosition) throws IOException {
+        Map.Entry<Long, Segment> last = segments.lowerEntry(endPosition);
+        if (last == null) {
+            return null;
+        }
+        Entry[] entries = new Entry[1];
+        for (long position = last.getKey();
+                position >= 0;
+                position = last.getValue().findLaterCommit(position, endPosition)) {
+            position = last.getValue().readRecords(position, endPosition, MAX_READ_BUFFER_BYTES, entry -> {
+                entries[0] = entry;
+                return true;
+            });
+            if (position == endPosition) {
+                return entries[0];
+            }
+        }
+        throw new CorruptDataException("the last record of log segment %s is damaged"
+                .formatted(last.getValue().fileName()));
+    }
+
+    /** Each record becomes a group commit of its own. */
+    void rewrite(List<Entry> entries) throws IOException {
+        Set<DiskFile> changedFiles = new LinkedHashSet<>();
+        for (Entry entry : entries) {
+            Map.Entry<Long, Segment> floor = segments.floorEntry(entry.position());
+            if (floor == null) {
+                continue;
+            }
+            Segment segment = floor.getValue();
+            if (!isIntact(segment, entry)) {
+                ByteBuffer record = ByteBuffer.allocate(RecordLog.RECORD_OVERHEAD_BYTES + entry.payload().length);
+                segment.encodeRecord(record, entry.position(), entry.payload());
+                segment.file().write(segment.toFileOffset(entry.position()), record.flip());
+                changedFiles.add(segment.file());
+            }
+        }
+        for (DiskFile file : changedFiles) {
+            file.sync();
+        }
+    }
+
+    private static boolean isIntact(Segment segment, Entry entry) {
+        try {
+            return segment.readRecords(entry.position(), entry.getNextPosition(), MAX_READ_BUFFER_BYTES, _ -> false)
+                    > entry.position();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    void skipTo(long position) throws IOException {
+        Segment last = getLastSegment();
+        deleteBefore(last.startPosition());
+        truncateFrom(last.startPosition());
+        addSegment(position, last.salt());
+        deleteBefore(position);
+    }
+
     /** Writes and fsyncs one group commit of {@code groupBytes} bytes at the end of the log. */
     void writeGroup(long position, List<byte[]> payloads, int groupBytes) throws IOException {
         Segment segment = getLastSegment();
-        if (position - segment.startPosition() >= segmentBytes) {
+        if (position - segment.startPosition() >= segmentBytes || segment.startPosition() <= closedPosition) {
             segment = addSegment(position, segment.salt());
         }
         if (groupBuffer.capacity() < groupBytes) {
@@ -110,8 +236,7 @@ final class SegmentSet {
             if (segment == null) {
                 throw new CorruptDataException("log %s has no segment for position %d".formatted(name, position));
             }
-            long segmentEnd =
-                    Math.min(limitPosition, Objects.requireNonNullElse(segments.higherKey(position), limitPosition));
+            long segmentEnd = getSegmentEnd(position, limitPosition);
             position = segment.getValue().readRecords(position, segmentEnd, bufferBytes, entry -> {
                 consumer.accept(entry);
                 return entry.getNextPosition() < stopPosition;

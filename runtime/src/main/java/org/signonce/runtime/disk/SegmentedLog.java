@@ -5,17 +5,20 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.metrics.Histogram;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.IoQueue;
-import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.RepairableLog;
 import org.signonce.runtime.storage.Storage;
 
 /** The event-loop side of a log: it forms group commits, one in flight at a time, and runs the durability callbacks. */
-final class SegmentedLog implements RecordLog {
+final class SegmentedLog implements RepairableLog {
     private static final int MAX_GROUP_BYTES = 8 << 20;
 
     private record Waiter(long position, Runnable callback) {}
@@ -32,7 +35,7 @@ final class SegmentedLog implements RecordLog {
     private volatile long durablePosition;
     private long startPosition;
     private long endPosition;
-    private int pendingDeletionCount;
+    private int pendingChangeCount;
     private boolean isCommitting;
     private boolean isClosed;
 
@@ -186,13 +189,13 @@ final class SegmentedLog implements RecordLog {
             return;
         }
         startPosition = segmentStart;
-        pendingDeletionCount++;
-        runAfterReads(() -> segments.deleteBefore(segmentStart), () -> pendingDeletionCount--);
+        pendingChangeCount++;
+        runAfterReads(() -> segments.deleteBefore(segmentStart), () -> pendingChangeCount--);
     }
 
     @Override
     public void truncateFrom(long position) {
-        if (isCommitting || pendingDeletionCount > 0) {
+        if (isCommitting || pendingChangeCount > 0) {
             throw new IllegalStateException("cannot truncate a log with pending appends or deletions");
         }
         if (position == endPosition) {
@@ -206,6 +209,71 @@ final class SegmentedLog implements RecordLog {
         DiskStorage.runBlocking(() -> segments.truncateFrom(position));
         endPosition = position;
         durablePosition = position;
+    }
+
+    @Override
+    public long getSegmentStart(long position) {
+        return segments.getSegmentStart(position);
+    }
+
+    @Override
+    public long getSegmentEnd(long position) {
+        return segments.getSegmentEnd(position, durablePosition);
+    }
+
+    @Override
+    public void closeSegment(long position) {
+        segments.closeSegment(position);
+    }
+
+    @Override
+    public void restoreHeaders() {
+        if (!isClosed) {
+            long fromPosition = startPosition;
+            pendingChangeCount++;
+            readQueue.run(() -> segments.restoreHeaders(fromPosition), () -> pendingChangeCount--);
+        }
+    }
+
+    @Override
+    public void verify(long fromPosition, long toPosition, LongConsumer callback) {
+        long limitPosition = durablePosition;
+        long firstPosition = Math.max(fromPosition, startPosition);
+        if (isClosed || firstPosition >= toPosition) {
+            environment.execute(() -> callback.accept(Math.max(firstPosition, toPosition)));
+        } else {
+            readQueue.submit(() -> segments.verify(firstPosition, toPosition, limitPosition), callback::accept);
+        }
+    }
+
+    @Override
+    public @Nullable Entry readLastRecord() {
+        return DiskStorage.callBlocking(() -> Optional.ofNullable(segments.readLastRecord(durablePosition)))
+                .orElse(null);
+    }
+
+    @Override
+    public void rewrite(List<Entry> entries, Runnable onDurable) {
+        pendingChangeCount++;
+        writeQueue.run(() -> segments.rewrite(entries), () -> {
+            pendingChangeCount--;
+            onDurable.run();
+        });
+    }
+
+    @Override
+    public boolean trySkipTo(long position) {
+        if (position <= endPosition) {
+            throw new IllegalArgumentException("position must exceed %d, got %d".formatted(endPosition, position));
+        }
+        if (isCommitting || pendingChangeCount > 0) {
+            return false;
+        }
+        DiskStorage.runBlocking(() -> segments.skipTo(position));
+        startPosition = position;
+        endPosition = position;
+        durablePosition = position;
+        return true;
     }
 
     @Override

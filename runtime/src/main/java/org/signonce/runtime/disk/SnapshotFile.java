@@ -12,9 +12,11 @@ import org.signonce.runtime.storage.DiskFile;
  * The snapshot format, with blocking operations: a magic number and version, then each chunk after its length and
  * checksum, then an end marker with the chunk count. The file is written under a temporary name and renamed.
  */
-final class SnapshotFile {
-    static final String SUFFIX = ".snapshot";
-    static final String TEMPORARY_SUFFIX = ".snapshot-partial";
+public final class SnapshotFile {
+    public static final String SUFFIX = ".snapshot";
+
+    /** A file with this suffix is deleted at the next start. */
+    public static final String TEMPORARY_SUFFIX = ".snapshot-partial";
 
     private static final int MAGIC = 0x534f534e;
     private static final int FORMAT_VERSION = 1;
@@ -38,12 +40,11 @@ final class SnapshotFile {
         this.temporaryFileName = name + "." + writerId + TEMPORARY_SUFFIX;
     }
 
-    static boolean readChunks(Disk disk, String name, Consumer<byte[]> consumer) throws IOException {
-        String fileName = name + SUFFIX;
-        if (!disk.exists(fileName)) {
-            return false;
-        }
-        try (DiskFile file = disk.open(fileName)) {
+    public static boolean readChunks(Disk disk, String fileName, Consumer<byte[]> consumer) throws IOException {
+        try (DiskFile file = disk.openExisting(fileName)) {
+            if (file == null) {
+                return false;
+            }
             long size = file.getSize();
             ByteBuffer pair = ByteBuffer.allocate(PAIR_BYTES);
             file.read(0, pair);

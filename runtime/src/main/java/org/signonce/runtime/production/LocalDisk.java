@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -15,14 +16,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.MissingDataException;
 import org.signonce.runtime.storage.StorageException;
 
-/** A data directory on the local file system, locked against other processes while it is open. */
-final class LocalDisk implements Disk, Closeable {
+/** A directory on the local file system. A data directory is locked against other processes while it is open. */
+public final class LocalDisk implements Disk, Closeable {
     private static final String LOCK_FILE_NAME = "LOCK";
     private static final Set<OpenOption> OPEN_OPTIONS =
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -31,12 +33,17 @@ final class LocalDisk implements Disk, Closeable {
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
     private final Path directory;
-    private final DirectoryLock lock;
+    private final @Nullable DirectoryLock lock;
+    private final Set<Closeable> resources = ConcurrentHashMap.newKeySet();
     private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
 
-    private LocalDisk(Path directory, DirectoryLock lock) {
+    private LocalDisk(Path directory, @Nullable DirectoryLock lock) {
         this.directory = directory;
         this.lock = lock;
+    }
+
+    public static LocalDisk openUnlocked(Path directory) {
+        return new LocalDisk(directory, null);
     }
 
     static LocalDisk lockDirectory(Path path) throws IOException {
@@ -66,6 +73,41 @@ final class LocalDisk implements Disk, Closeable {
     @Override
     public DiskFile open(String fileName) throws IOException {
         return new LocalFile(openChannel(fileName));
+    }
+
+    @Override
+    public @Nullable DiskFile openExisting(String fileName) throws IOException {
+        try {
+            FileChannel channel = FileChannel.open(directory.resolve(fileName));
+            openChannels.add(channel);
+            return new LocalFile(channel);
+        } catch (NoSuchFileException _) {
+            return null;
+        }
+    }
+
+    @Override
+    public Disk resolveDirectory(String path) {
+        try {
+            if (Files.isSameFile(directory, directory.resolve(path))) {
+                throw new StorageException("%s must not be the data directory %s".formatted(path, directory));
+            }
+        } catch (IOException _) {
+            // The directory may appear later.
+        }
+        LocalDisk resolved = openUnlocked(directory.resolve(path));
+        attachResource(resolved);
+        return resolved;
+    }
+
+    @Override
+    public String getPath() {
+        return directory.toString();
+    }
+
+    @Override
+    public void attachResource(Closeable resource) {
+        resources.add(resource);
     }
 
     private FileChannel openChannel(String fileName) throws IOException {
@@ -119,11 +161,16 @@ final class LocalDisk implements Disk, Closeable {
     @Override
     public void close() throws IOException {
         try {
+            for (Closeable resource : resources) {
+                resource.close();
+            }
             for (FileChannel channel : openChannels) {
                 channel.close();
             }
         } finally {
-            lock.close();
+            if (lock != null) {
+                lock.close();
+            }
         }
     }
 

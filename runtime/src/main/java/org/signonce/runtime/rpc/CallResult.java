@@ -31,4 +31,11 @@ public sealed interface CallResult<R> {
             case Failure<R> failure -> throw new CallFailedException(failure.code(), failure.message());
         };
     }
+
+    default void sendTo(Responder<R> responder) {
+        switch (this) {
+            case Success<R> success -> responder.respond(success.value());
+            case Failure<R> failure -> responder.fail(failure.code(), failure.message());
+        }
+    }
 }

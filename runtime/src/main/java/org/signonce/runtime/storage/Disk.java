@@ -1,7 +1,9 @@
 package org.signonce.runtime.storage;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One flat directory with blocking, thread-safe operations. A creation, rename or deletion is durable only after {@link
@@ -26,4 +28,19 @@ public interface Disk {
 
     /** Returns an estimate of the bytes that can still be written, or {@link Long#MAX_VALUE} if there is none. */
     long getFreeBytes();
+
+    /** Opens a file for reading only, or returns null if it does not exist. */
+    default @Nullable DiskFile openExisting(String fileName) throws IOException {
+        return exists(fileName) ? open(fileName) : null;
+    }
+
+    /** Returns another directory, whose operations fail while it is absent. A relative {@code path} starts at this one. */
+    Disk resolveDirectory(String path);
+
+    /** Returns the path for a library that opens its own files, or null if this disk is not part of the file system. */
+    @Nullable
+    String getPath();
+
+    /** Closes {@code resource} when the environment stops, before the directory is unlocked. */
+    void attachResource(Closeable resource);
 }

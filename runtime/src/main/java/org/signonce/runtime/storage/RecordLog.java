@@ -74,6 +74,9 @@ public interface RecordLog {
      */
     void deleteBefore(long position);
 
+    /** Keeps later records out of the file that holds the durable {@code position}, so that it can be deleted sooner. */
+    default void closeSegment(long position) {}
+
     /** Durably removes the records from {@code position} on. Blocks. No append may be pending. */
     void truncateFrom(long position);
 

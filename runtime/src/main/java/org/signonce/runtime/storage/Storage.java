@@ -1,6 +1,8 @@
 package org.signonce.runtime.storage;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -22,6 +24,16 @@ public interface Storage {
      * @throws CorruptDataException if the last segment is damaged before its last group commit
      */
     RecordLog openLog(String name);
+
+    /** Like {@link #openLog}, but leaves damaged records in place for an owner that can repair them. */
+    default RepairableLog openLogForRepair(String name) {
+        throw new UnsupportedOperationException("this storage cannot repair log " + name);
+    }
+
+    /** Returns the open logs that can be scrubbed, by name. */
+    default NavigableMap<String, RepairableLog> getOpenLogs() {
+        return Collections.emptyNavigableMap();
+    }
 
     /** Returns the names of all logs, sorted. */
     List<String> listLogs();
@@ -51,6 +63,11 @@ public interface Storage {
      * @throws CorruptDataException if the snapshot is damaged, possibly after earlier chunks were consumed
      */
     boolean readSnapshotChunks(String name, Consumer<byte[]> consumer);
+
+    /** Writes a small snapshot again as this process last read or wrote it. Returns false if memory has no such copy. */
+    default boolean tryRewriteSnapshot(String name) {
+        return false;
+    }
 
     /** Returns the names of all committed snapshots, sorted. */
     List<String> listSnapshots();

@@ -23,6 +23,7 @@ final class FaultInjector {
     private static final long MAX_FAULT_MILLIS = 4_000;
     private static final long MAX_SITE_LOSS_MILLIS = 8_000;
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int MIN_DAMAGE_OFFSET = 28;
     private static final int BURST_TAP_COUNT = 40;
     private static final long MAX_CLOCK_OFFSET_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -111,6 +112,13 @@ final class FaultInjector {
             case OLD_DISK -> {
                 return host.replacementDisk != null && replaceDisk(host, backups.get(machine.getEndpoint()));
             }
+            case LEDGER_DAMAGE -> {
+                return damageLedgerFiles(drawLedgerHost());
+            }
+            case FULL_ARCHIVE -> {
+                SimulatedDisk archive = drawLedgerHost().machine.getSecondDisk();
+                applyTemporarily(() -> archive.setFull(true), () -> archive.setFull(false));
+            }
             case LEDGER_STALL -> {
                 return stallLedger(host);
             }
@@ -167,6 +175,28 @@ final class FaultInjector {
         }
         stopHost(host, SimulatedMachine::losePower, drawDuration());
         host.machine.replaceDisk(replacement.copyDurable());
+        return true;
+    }
+
+    private Host drawLedgerHost() {
+        return testbed.drawElement(listGroup(testbed.drawElement(testbed.directory.ledgerPartitions())
+                .primary()
+                .host()));
+    }
+
+    /** Damage uses up the pair's tolerance, as a lost disk does. The header of a log's only segment has no other copy. */
+    private boolean damageLedgerFiles(Host host) {
+        if (!groupsWithLostDisk.add(host.group)) {
+            return false;
+        }
+        for (SimulatedDisk disk : List.of(host.machine.getDisk(), host.machine.getSecondDisk())) {
+            for (String fileName : disk.listFiles()) {
+                int halfSize = disk.getFileSize(fileName) / 2;
+                if (halfSize > MIN_DAMAGE_OFFSET) {
+                    disk.corruptByte(fileName, testbed.random.nextInt(MIN_DAMAGE_OFFSET, halfSize));
+                }
+            }
+        }
         return true;
     }
 

@@ -18,6 +18,9 @@ public enum FaultKind {
     FAILED_FSYNC,
     EMPTY_DISK,
     OLD_DISK,
+    /** Flips a bit in each file of one ledger node. */
+    LEDGER_DAMAGE,
+    FULL_ARCHIVE,
     CLOCK_STEP,
     LEDGER_STALL,
     RECONFIGURATION,

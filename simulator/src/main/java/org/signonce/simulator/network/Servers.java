@@ -98,7 +98,9 @@ public final class Servers {
                 .put("genesis_min_bond", getGenesisBond(testbed.scenario))
                 .put("max_backlog_bytes", testbed.scenario.hasSmallQueues() ? 2 << 10 : 0)
                 .put("snapshot_interval_bytes", 16 << 10)
-                .put("index_bucket_count", 64);
+                .put("archive_directory", "archive")
+                .put("local_history_bytes", 16 << 10)
+                .put("archive_file_bytes", 16 << 10);
         LedgerConfig config =
                 Json.applyOverrides("scenario", LedgerConfig.createDefault(), overrides, LedgerConfig.class);
         for (Endpoint endpoint : List.of(partition.primary(), Objects.requireNonNull(partition.mirror()))) {

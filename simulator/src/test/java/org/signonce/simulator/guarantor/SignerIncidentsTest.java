@@ -81,6 +81,23 @@ class SignerIncidentsTest extends OperatorFixture {
     }
 
     @Test
+    void repairsItsLogWhileRunning() {
+        assertVoted(payment);
+        assertVoted(payments.createPayment(lock, 500, 1));
+        List<String> nodeIds = List.of("n0", "n1", "n2");
+        for (String nodeId : nodeIds) {
+            SimulatedDisk disk = operator.getMachine(nodeId).getDisk();
+            disk.corruptByte(disk.listFiles().getFirst(), 100);
+        }
+
+        simulation.runFor(Duration.ofSeconds(70));
+        nodeIds.forEach(nodeId -> restartNode(nodeId, backUpDisk(nodeId)));
+
+        moveShard("n0", "n1", "n2");
+        assertRefused(RefusalCode.CONFLICT, conflictingPayment);
+    }
+
+    @Test
     void doesNotStartWithoutTheFirstSegmentOfItsLog() {
         assertVoted(spendEach(createLocks(100), 0));
         assertVoted(payment);

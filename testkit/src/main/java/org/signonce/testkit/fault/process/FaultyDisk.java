@@ -1,5 +1,6 @@
 package org.signonce.testkit.fault.process;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.IoQueue;
@@ -116,6 +118,26 @@ final class FaultyDisk implements Disk {
     @Override
     public long getFreeBytes() {
         return delegate.getFreeBytes();
+    }
+
+    @Override
+    public @Nullable DiskFile openExisting(String fileName) throws IOException {
+        return delegate.openExisting(fileName);
+    }
+
+    @Override
+    public Disk resolveDirectory(String path) {
+        return delegate.resolveDirectory(path);
+    }
+
+    @Override
+    public @Nullable String getPath() {
+        return delegate.getPath();
+    }
+
+    @Override
+    public void attachResource(Closeable resource) {
+        delegate.attachResource(resource);
     }
 
     @Override

@@ -1,0 +1,137 @@
+package org.signonce.ledger.history;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** Keys in a RocksDB database. Its native memory is one block cache, which also holds the filters, and two write buffers. */
+final class RocksKeys implements SortedKeys {
+    private static final String DIRECTORY_NAME = "/ledger-index";
+    private static final long CACHE_BYTES = 256 << 20;
+    private static final long WRITE_BUFFER_BYTES = 32 << 20;
+    private static final int FILTER_BITS_PER_KEY = 10;
+
+    /** Shorter than a prefix, so that no search finds it. */
+    private static final byte[] LABEL_KEY = {0};
+
+    private static final byte[] EMPTY_VALUE = {};
+
+    private final LRUCache cache = new LRUCache(CACHE_BYTES);
+    private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+    private final Options options = new Options();
+    private final ReadOptions searchOptions = new ReadOptions().setPrefixSameAsStart(true);
+    private final WriteOptions writeOptions = new WriteOptions().setSync(true);
+    private final RocksDB database;
+
+    private RocksKeys(String dataDirectory, boolean discardsContent) throws IOException {
+        options.setCreateIfMissing(true)
+                .useFixedLengthPrefixExtractor(PREFIX_BYTES)
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                .setMemtablePrefixBloomSizeRatio(0.05)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxOpenFiles(512)
+                .setAllowFAllocate(false)
+                // Gradual writeback keeps a compaction from delaying the fsyncs of the log.
+                .setBytesPerSync(1 << 20)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(cache)
+                        .setFilterPolicy(filter)
+                        .setWholeKeyFiltering(false)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true)
+                        .setCacheIndexAndFilterBlocks(true));
+        try {
+            if (discardsContent) {
+                RocksDB.destroyDB(dataDirectory + DIRECTORY_NAME, options);
+            }
+            database = RocksDB.open(options, dataDirectory + DIRECTORY_NAME);
+        } catch (RocksDBException exception) {
+            closeOptions();
+            throw new IOException(exception);
+        }
+    }
+
+    static RocksKeys open(String dataDirectory, boolean discardsContent) throws IOException {
+        try {
+            // In the temporary directory, each killed process would leave its own copy of the library.
+            NativeLibraryLoader.getInstance().loadLibrary(dataDirectory);
+        } catch (UnsatisfiedLinkError _) {
+            // The data directory is mounted noexec, and the next call uses the temporary directory.
+        }
+        RocksDB.loadLibrary();
+        return new RocksKeys(dataDirectory, discardsContent);
+    }
+
+    @Override
+    public void addAll(List<byte[]> keys, byte[] label) throws IOException {
+        try (WriteBatch batch = new WriteBatch()) {
+            for (byte[] key : keys) {
+                batch.put(key, EMPTY_VALUE);
+            }
+            batch.put(LABEL_KEY, label);
+            database.write(writeOptions, batch);
+        } catch (RocksDBException exception) {
+            throw new IOException(exception);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] readLabel() throws IOException {
+        try {
+            return database.get(LABEL_KEY);
+        } catch (RocksDBException exception) {
+            throw new IOException(exception);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] findCeiling(byte[] key) throws IOException {
+        try (RocksIterator iterator = database.newIterator(searchOptions)) {
+            iterator.seek(key);
+            iterator.status();
+            return iterator.isValid() ? iterator.key() : null;
+        } catch (RocksDBException exception) {
+            throw new IOException(exception);
+        }
+    }
+
+    @Override
+    public long verify() throws IOException {
+        try {
+            database.verifyChecksum();
+            return database.getLongProperty("rocksdb.total-sst-files-size");
+        } catch (RocksDBException exception) {
+            throw new IOException(exception);
+        }
+    }
+
+    @Override
+    public void close() {
+        database.close();
+        closeOptions();
+    }
+
+    private void closeOptions() {
+        writeOptions.close();
+        searchOptions.close();
+        options.close();
+        filter.close();
+        cache.close();
+    }
+}

@@ -1,0 +1,104 @@
+package org.signonce.ledger.replica;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.signonce.ledger.history.StreamStore;
+import org.signonce.ledger.log.LogMirror;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a mirror's snapshot and derived streams up to date, so that a primary with a new disk need not replay the whole log. */
+public final class SnapshotFollower {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFollower.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration INITIAL_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final Environment environment;
+    private final StreamStore store;
+    private final HistoryReplica replica;
+    private final LogMirror mirror;
+    private final SnapshotCopier copier;
+    private boolean hasCaughtUp;
+
+    public SnapshotFollower(Environment environment, StreamStore store, HistoryReplica replica, LogMirror mirror) {
+        this.environment = environment;
+        this.store = store;
+        this.replica = replica;
+        this.mirror = mirror;
+        copier = new SnapshotCopier(environment, store);
+    }
+
+    public void start() {
+        List<SnapshotHead> heads = new ArrayList<>(List.of(SnapshotHead.createEmpty(0)));
+        environment
+                .getStorage()
+                .createIoQueue()
+                .submit(() -> copier.verifyFile(SnapshotCopier.FILE_NAME, heads::add), isIntact -> {
+                    replica.start(heads.getLast());
+                    if (!isIntact) {
+                        replica.repairSnapshot(environment.getStorage(), SnapshotHead.SNAPSHOT_NAME);
+                    }
+                    pollPrimary();
+                });
+    }
+
+    /** Returns whether this process has, at some point, held the primary's log and snapshot. */
+    public boolean hasCaughtUp() {
+        return hasCaughtUp;
+    }
+
+    private void pollPrimary() {
+        // Until then, the primary has not compared the two logs.
+        if (!mirror.hasCaughtUp()) {
+            schedulePoll(/* isCurrent= */ false);
+            return;
+        }
+        environment
+                .getNetwork()
+                .call(
+                        Objects.requireNonNull(store.getSetup().peer()),
+                        SnapshotMethods.GET_STATUS,
+                        (long) store.getSetup().partition(),
+                        SnapshotMethods.CALL_TIMEOUT,
+                        result -> {
+                            switch (result) {
+                                case CallResult.Success<SnapshotMethods.PeerStatus>(
+                                        SnapshotMethods.PeerStatus status) -> maybeCopy(status.head());
+                                case CallResult.Failure<SnapshotMethods.PeerStatus> failure ->
+                                    schedulePoll(failure.code() == ErrorCode.UNKNOWN_METHOD);
+                            }
+                        });
+    }
+
+    private void maybeCopy(SnapshotHead offered) {
+        SnapshotHead current = replica.getHead();
+        long minPosition = replica.isSnapshotDamaged() ? Math.max(1, current.getPosition()) : current.getPosition() + 1;
+        if (offered.getPosition() < minPosition) {
+            schedulePoll(/* isCurrent= */ true);
+            return;
+        }
+        copier.copy(current, result -> {
+            switch (result) {
+                case CallResult.Success<SnapshotHead>(SnapshotHead copied) -> {
+                    replica.setHead(copied);
+                    if (copier.leavesGap(current, copied)) {
+                        replica.markIncomplete();
+                    }
+                }
+                case CallResult.Failure<SnapshotHead> failure ->
+                    LOGGER.warn("cannot copy the primary's snapshot: {}", failure.message());
+            }
+            schedulePoll(result instanceof CallResult.Success<SnapshotHead>);
+        });
+    }
+
+    private void schedulePoll(boolean isCurrent) {
+        hasCaughtUp |= isCurrent;
+        environment.schedule(hasCaughtUp ? POLL_INTERVAL : INITIAL_POLL_INTERVAL, this::pollPrimary);
+    }
+}

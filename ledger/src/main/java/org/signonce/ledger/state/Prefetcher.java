@@ -1,0 +1,230 @@
+package org.signonce.ledger.state;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.store.HistoryFile;
+import org.signonce.ledger.store.HistoryIndex;
+import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+
+/**
+ * Makes every lookup in the history that applying a command can make, without changing the state. Earlier items of a command
+ * affect what later ones read, so where two share a lock it loads more than will be needed.
+ */
+final class Prefetcher {
+    /** With more overlaps than this for one input of a shared lock, which takes an equivocating quorum, a lookup may block. */
+    private static final int MAX_POSSIBLE_CONFLICTS = 16;
+
+    private final NetworkId networkId;
+    private final HistoryFile history;
+    private final PartitionData data;
+    private final SpendRecords spends;
+    private final HistoryIndex index;
+    private final Reversals reversals;
+
+    Prefetcher(NetworkId networkId, HistoryFile history, PartitionData data, Reversals reversals) {
+        this.networkId = networkId;
+        this.history = history;
+        this.data = data;
+        this.reversals = reversals;
+        spends = data.spends();
+        index = data.historyIndex();
+    }
+
+    void prefetch(Command command) {
+        switch (command) {
+            case Command.SettleCertificates certificates -> new Bundle(certificates).prefetchCertificates();
+            case Command.RunOperations(List<SignedOperation> operations) ->
+                DataNotLoaded.forEach(operations, this::prefetchOperation);
+            case Command.RunHeldRefund held -> prefetchOperation(held.refund());
+            case Command.RecordEvidence(Evidence evidence) ->
+                prefetchEvidence(
+                        evidence.operator(),
+                        evidence.firstSpend().id(),
+                        evidence.secondSpend().id());
+            case Command.ApplyCredits page -> DataNotLoaded.forEach(listNoticedSpends(page), spends::findAnnotation);
+            case Command.HoldFunds _, Command.Control _ -> {}
+        }
+    }
+
+    private void prefetchOperation(SignedOperation signed) {
+        switch (signed.operation()) {
+            case Operation.Reclaim reclaim -> data.locks().find(reclaim.lockId());
+            case Operation.Reverse reverse -> prefetchDecisions(reverse.spend());
+            default -> index.prefetch(HistoryIndex.Kind.OPERATION, signed.id());
+        }
+        if (signed.operation() instanceof Operation.Refund refund) {
+            prefetchDecisions(refund.spend());
+            index.prefetch(HistoryIndex.Kind.REFUND, reversals.computeRefundKey(refund.spend(), signed.nonce()));
+        }
+    }
+
+    private void prefetchDecisions(Spend spend) {
+        List<LockEntry> inputLocks = new ArrayList<>();
+        if (spends.resolveInputs(spend, inputLocks) == null) {
+            spends.findAnnotation(spend.id());
+            spends.findCertificateDecision(spend, inputLocks.getFirst(), new SpendAnnotation());
+        }
+    }
+
+    private void prefetchEvidence(PublicKey operator, Hash firstSpendId, Hash secondSpendId) {
+        index.prefetch(
+                HistoryIndex.Kind.EVIDENCE, data.evidenceFeed().computeKey(operator, firstSpendId, secondSpendId));
+    }
+
+    private List<Hash> listNoticedSpends(Command.ApplyCredits page) {
+        List<Hash> spendIds = new ArrayList<>();
+        for (ByteReader reader = new ByteReader(networkId, page.entries()); reader.getRemaining() > 0; ) {
+            int endPosition = SnapshotParts.readInt(reader) + reader.getPosition();
+            int tag = reader.readByte();
+            if (tag == Credit.DebtNotice.TAG || tag == Credit.ClaimPaymentNotice.TAG) {
+                spendIds.add(Hash.readFrom(reader));
+            }
+            reader.skip(endPosition - reader.getPosition());
+        }
+        return spendIds;
+    }
+
+    /** The certificates of one command. */
+    private final class Bundle {
+        private final Command.SettleCertificates command;
+
+        /** By the first word of the ID. */
+        private final LongOpenHashSet sharedLocks = new LongOpenHashSet();
+
+        private final Map<Hash, List<Arrival>> arrivalsBySharedLock = new HashMap<>();
+        private @Nullable List<Certificate> certificates;
+
+        Bundle(Command.SettleCertificates command) {
+            this.command = command;
+        }
+
+        void prefetchCertificates() {
+            data.locks().prefetchLocks(command.spends());
+            List<Arrival> arrivals = new ArrayList<>(command.spends().size());
+            LongOpenHashSet seenLocks = new LongOpenHashSet(command.spends().size());
+            for (int position = 0; position < command.spends().size(); position++) {
+                Arrival arrival = new Arrival(command, 0, position);
+                if (!arrival.getVoters().isEmpty()) {
+                    arrivals.add(arrival);
+                    for (Input input : arrival.getSpend().inputs()) {
+                        if (!seenLocks.add(input.lockId().word0())) {
+                            sharedLocks.add(input.lockId().word0());
+                        }
+                    }
+                }
+            }
+            DataNotLoaded.forEach(arrivals, this::prefetchCertificate);
+        }
+
+        private void prefetchCertificate(Arrival arrival) {
+            Spend spend = arrival.getSpend();
+            List<Hash> conflictIds = new ArrayList<>();
+            boolean isFirst = sharedLocks.isEmpty() || addToSharedLocks(arrival, conflictIds);
+            List<LockEntry> inputLocks = new ArrayList<>(spend.inputs().size());
+            if (spends.resolveInputs(spend, inputLocks) != null) {
+                return;
+            }
+            if (!isFirst) {
+                spends.findAnnotation(spend.id());
+            }
+            LockEntry firstLock = inputLocks.getFirst();
+            if (spends.findCertificateDecision(spend, firstLock, spends.getAnnotation(spend, firstLock)) != null
+                    && isFirst) {
+                return;
+            }
+            List<SpendHistory.SpentRange> conflicts = spends.findConflicts(spend, inputLocks);
+            if (!conflicts.isEmpty()) {
+                prefetchCommands(spends.completeConflicts(arrival, inputLocks, conflicts), spend, conflictIds);
+            }
+            for (int position = 0; position < inputLocks.size(); position++) {
+                LockEntry lock = inputLocks.get(position);
+                Input input = spend.inputs().get(position);
+                if (!isFirst) {
+                    prefetchCommands(spends.findOverlaps(lock, input, MAX_POSSIBLE_CONFLICTS), spend, conflictIds);
+                }
+                if (lock.isLive() && conflicts.isEmpty()) {
+                    spends.prefetchConsumption(lock, input, isFirst);
+                } else if (lock.isLive()) {
+                    DataNotLoaded.forEach(
+                            spends.findUnspentRanges(lock, input),
+                            range -> spends.prefetchConsumption(lock, range, /* isFirst= */ false));
+                }
+            }
+            if (!conflictIds.isEmpty()) {
+                DataNotLoaded.forEach(
+                        getVotes(arrival),
+                        vote -> DataNotLoaded.forEach(
+                                conflictIds, conflictId -> prefetchEvidence(vote.operator(), conflictId, spend.id())));
+            }
+        }
+
+        /** Returns whether no earlier certificate uses a lock of {@code arrival}, and lists those that overlap it. */
+        private boolean addToSharedLocks(Arrival arrival, List<Hash> conflictIds) {
+            boolean isFirst = true;
+            for (Input input : arrival.getSpend().inputs()) {
+                if (sharedLocks.contains(input.lockId().word0())) {
+                    List<Arrival> earlier =
+                            arrivalsBySharedLock.computeIfAbsent(input.lockId(), _ -> new ArrayList<>());
+                    isFirst &= earlier.isEmpty();
+                    for (Arrival other : earlier) {
+                        if (conflictIds.size() < MAX_POSSIBLE_CONFLICTS
+                                && overlaps(other.getSpend(), input)
+                                && !other.getSpend()
+                                        .id()
+                                        .equals(arrival.getSpend().id())) {
+                            conflictIds.add(other.getSpend().id());
+                        }
+                    }
+                    earlier.add(arrival);
+                }
+            }
+            return isFirst;
+        }
+
+        private static boolean overlaps(Spend spend, Input input) {
+            for (Input other : spend.inputs()) {
+                if (other.offset() < input.end()
+                        && input.offset() < other.end()
+                        && other.lockId().equals(input.lockId())) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private void prefetchCommands(List<SpendHistory.SpentRange> ranges, Spend spend, List<Hash> conflictIds) {
+            DataNotLoaded.forEach(ranges, range -> {
+                if (!range.spendId().equals(spend.id())) {
+                    conflictIds.add(range.spendId());
+                    history.readCommand(range.logPosition());
+                }
+            });
+        }
+
+        private List<Vote> getVotes(Arrival arrival) {
+            if (certificates == null) {
+                certificates = CertificateBundle.CODEC
+                        .decode(networkId, command.encodedBundle())
+                        .certificates();
+            }
+            return certificates.get(arrival.index()).votes();
+        }
+    }
+}

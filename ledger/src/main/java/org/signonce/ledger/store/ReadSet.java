@@ -1,0 +1,82 @@
+package org.signonce.ledger.store;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.history.PointerQuery;
+import org.signonce.ledger.history.StreamAppender;
+import org.signonce.ledger.history.StreamReader;
+import org.signonce.ledger.log.MirroredLog;
+
+/** The history that has been loaded for one computation. The event loop and a loading thread use it in turn. */
+public final class ReadSet implements HistorySource {
+    private final StreamAppender blobs;
+    private final MirroredLog log;
+    private final Map<Long, byte[]> blobsByPointer = new HashMap<>();
+    private final Map<Long, byte[]> commandsByPosition = new HashMap<>();
+    private final Map<PointerQuery, Long> pointersByQuery = new HashMap<>();
+    private final List<Consumer<HistorySource>> missedLookups = new ArrayList<>();
+
+    /** Present only while another thread loads. */
+    private @Nullable StreamReader reader;
+
+    ReadSet(StreamAppender blobs, MirroredLog log) {
+        this.blobs = blobs;
+        this.log = log;
+    }
+
+    @Override
+    public byte[] readBlob(long pointer) {
+        return blobsByPointer.computeIfAbsent(
+                pointer, _ -> HistoryFile.readBlob(this::readBytes, blobs.getSizeBytes(), pointer));
+    }
+
+    @Override
+    public long findPointer(PointerQuery query) {
+        return pointersByQuery.computeIfAbsent(query, _ -> requireReader().findPointer(query));
+    }
+
+    @Override
+    public byte[] readCommand(long position) {
+        return commandsByPosition.computeIfAbsent(position, _ -> {
+            byte[] command = reader == null ? log.findUnsyncedCommand(position) : null;
+            return command != null ? command : MirroredLog.readCommand(requireReader(), position);
+        });
+    }
+
+    int getBlobCount() {
+        return blobsByPointer.size();
+    }
+
+    void addMissedLookup(Consumer<HistorySource> lookup) {
+        missedLookups.add(lookup);
+    }
+
+    /** Blocks. */
+    ReadSet loadMissedLookups(StreamReader blockingReader) {
+        reader = blockingReader;
+        try {
+            DataNotLoaded.forEach(missedLookups, lookup -> lookup.accept(this));
+        } finally {
+            reader = null;
+        }
+        missedLookups.clear();
+        return this;
+    }
+
+    private byte[] readBytes(long offset, int length) {
+        byte[] recent = blobs.readRecent(offset, length);
+        return recent.length == length ? recent : requireReader().read(blobs.getStream(), offset, length);
+    }
+
+    private StreamReader requireReader() {
+        if (reader == null) {
+            throw new DataNotLoaded();
+        }
+        return reader;
+    }
+}
