@@ -72,7 +72,7 @@ not its distance. `HedgingExperiment`, 10,000 payments, as votes per payment and
 | Three sites, with pauses of 80 ms | 5.00, 35 / 49 | 3.10, 64 / 77 | 3.11, 59 / 73 |
 
 Under congestion every operator exceeded the 150 ms cap and a fifth of the rounds were hedged, so since 0f4ba9b a round
-without budget waits for at least three times the median, up to 300 ms.
+without budget waits for at least three times the median, up to 300 ms. [One delay](wide-committees.md) has since replaced both.
 
 ## Races and equivocation
 
