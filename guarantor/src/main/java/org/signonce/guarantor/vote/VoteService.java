@@ -349,8 +349,9 @@ public final class VoteService {
         for (SpendRecord.Range range : spend.ranges()) {
             LockState state = store.getTable().findConflictingLock(range, spend.spendId());
             if (state != null) {
-                return new VoteRefusal(
-                        index, RefusalCode.CONFLICT, state.findOverlappingSpend(range.start(), range.end()));
+                // The zero ID stands for forgotten spends, which may include this one.
+                Hash otherId = state.findOverlappingSpend(range.start(), range.end());
+                return new VoteRefusal(index, RefusalCode.CONFLICT, Hash.ZERO.equals(otherId) ? null : otherId);
             }
         }
         return null;

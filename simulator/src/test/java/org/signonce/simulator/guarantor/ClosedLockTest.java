@@ -97,6 +97,19 @@ class ClosedLockTest extends OperatorFixture {
         simulation.runUntil(() -> getLockCount("n0") + getLockCount("n1") == 0, Duration.ofSeconds(70));
     }
 
+    /** A gateway would take the name as proof that the settled payment has no certificate. */
+    @Test
+    void namesNoConflictingSpendAfterTheReversalOfAnotherSpendOfClosedCoins() {
+        closeLocks();
+        markReversed(spendEach(locks, 5));
+
+        var request = new VoteRequest(0, spendEach(locks, 0));
+
+        assertThat(call("n0", GuarantorMethods.VOTE, request).getOrThrow().refusals())
+                .hasSameSizeAs(locks)
+                .allMatch(refusal -> refusal.code() == RefusalCode.CONFLICT && refusal.conflictingSpendId() == null);
+    }
+
     @Test
     void closesNothingWhileANodeMayBeUnableToCopyClosedLocks() {
         operator.getNodeIds().forEach(nodeId -> operator.getMachine(nodeId).kill());
