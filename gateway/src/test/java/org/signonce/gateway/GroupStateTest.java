@@ -20,8 +20,11 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -142,7 +145,38 @@ class GroupStateTest {
         assertThat(fixture.gateways[0].isReady()).isTrue();
     }
 
-    /** Serves only the time bound and the outbox methods 410 to 413, whose requests it acknowledges unread. */
+    @Test
+    void existingDiskTakesPaymentsBesidePeersThatLackTheNewerMethods() {
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+        fixture.gatewayMachines.subList(1, 3).forEach(this::startWithoutRebuildMethods);
+        fixture.stopLedger();
+
+        fixture.restartGateway(0, false);
+        fixture.runBatches(1);
+
+        assertThat(fixture.gateways[0].isReady()).isTrue();
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    /** A gateway of 0.2.0 takes {@code UNKNOWN_METHOD} as a complete copy, and would report an empty disk as rebuilt. */
+    @ParameterizedTest
+    @ValueSource(ints = {414, 415})
+    void retiredCopyMethodIsUnavailable(int methodId) {
+        var method = new Method<>(methodId, "gateway.copy", Access.SAME_ORGANIZATION, PublicKey.CODEC, Empty.CODEC);
+        SimulatedMachine peer = fixture.gatewayMachines.get(1);
+        peer.kill();
+        Network network = peer.boot().getNetwork();
+
+        CallResult<Empty> result = fixture.simulation.await(callback -> network.call(
+                fixture.getGateway(0), method, payer.key.getPublicKey(), GatewayFixture.LONG_TIMEOUT, callback));
+
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        CallResult.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    /** Serves only the time bound, the group state and the outbox methods 410 to 413, whose requests it acknowledges unread. */
     private void startWithoutRebuildMethods(SimulatedMachine machine) {
         Network network = machine.boot().getNetwork();
         Codec<byte[]> unread = new Codec<>(ByteWriter::writeRaw, reader -> reader.readRaw(reader.getRemaining()));
@@ -151,6 +185,13 @@ class GroupStateTest {
                     new Method<>(id, "gateway.outbox_" + id, Access.SAME_ORGANIZATION, unread, Empty.CODEC);
             network.register(method, (_, _, responder) -> responder.respond(Empty.INSTANCE));
         }
+        network.register(
+                new Method<>(416, "gateway.exchange_group_state", Access.SAME_ORGANIZATION, unread, unread),
+                (_, state, responder) -> {
+                    // The member index follows the version.
+                    state[1] = (byte) fixture.gatewayMachines.indexOf(machine);
+                    responder.respond(state);
+                });
         network.register(
                 GatewayMethods.GET_TIME_BOUND,
                 (_, _, responder) ->
