@@ -16,6 +16,7 @@ import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -145,6 +146,20 @@ class FinalReversalTest {
 
         assertThat(earlierOutcomes).isEmpty();
         assertThat(submitAt(OTHER_GROUP).refusal()).isEqualTo(RefusalCode.REVERSED);
+    }
+
+    @Test
+    void groupRefusesAfterAReversalThatHasJoinedAWalletsCompletion() {
+        fixture.guarantors.forEach(guarantor -> guarantor.canMark = false);
+        ReversalRequest request = new ReversalRequest(fixture.terminal, payment);
+        fixture.reversePayment(OTHER_GROUP, request);
+        List<CompletionRequest> completions = List.of(new CompletionRequest(payment.signedSpend(), payment.locks()));
+        fixture.client.completeSpends(fixture.getGateway(0), completions, GatewayFixture.LONG_TIMEOUT, (_, _) -> {});
+        fixture.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(fixture.reversePayment(0, request).state()).isEqualTo(State.VOIDED);
+
+        assertThat(submitAt(0).refusal()).isEqualTo(RefusalCode.REVERSED);
     }
 
     @Test

@@ -158,6 +158,12 @@ public final class ReversalService {
                     reversal = new Reversal(spend, dependencies.ledger.getRouting());
                     table.addReversal(reversal);
                     submitter.queueReversal(reversal);
+                } else if (goal != Reversal.Goal.COMPLETION
+                        && reversal.getGoal() == Reversal.Goal.COMPLETION
+                        && reversal.getState().compareTo(Reversal.State.SUBMITTING) > 0) {
+                    // A wallet's completion submits no operation, so the group does not know this reversal yet.
+                    dependencies.recentSpends.addReversals(
+                            List.of(spend.signedSpend().spend()));
                 }
                 Request request = new Request(this, index, client, goal, reversal);
                 admitted.add(request);
