@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -128,7 +129,7 @@ class BondCommandTest {
         assertThat(result.get("released_amount").asLong()).isEqualTo(MIN_BOND);
     }
 
-    /** No batch is confirmed while partition 1 is paused, and the payer's account is in partition 0. */
+    /** The payer's account is in the partition that is not paused. */
     @Test
     @Order(5)
     void interruptedPostingIsCompletedByTheSameCommand() throws Exception {
@@ -141,22 +142,75 @@ class BondCommandTest {
                 .orElseThrow();
         CLUSTER.issueFunds(treasury, 2_000);
         Object[] post = {"bond", "post", "operator-2", "--payer-key", keyFile, "--amount", 700};
+        interruptAfterSubmission(post);
+        assertThat(getBalance(treasury)).isEqualTo(1_300);
+
+        assertThat(runJsonCommand(post).at("/bond/amount").asLong()).isEqualTo(MIN_BOND + 700);
+        assertThat(runJsonCommand(post).at("/bond/amount").asLong()).isEqualTo(MIN_BOND + 1_400);
+    }
+
+    @Test
+    @Order(6)
+    void interruptedReleaseIsCompletedByTheSameCommand() throws Exception {
+        runJsonCommand("bond", "post", "operator-3", "--issue", "--amount", 500);
+        Object[] release = {"bond", "release", "operator-3"};
+        interruptAfterSubmission(release);
+        waitUntil(
+                "the bond is released",
+                () -> showBond("operator-3").get("amount").asLong() == 0);
+        runJsonCommand("bond", "post", "operator-3", "--issue");
+
+        assertThat(runJsonCommand(release).get("released_amount").asLong()).isEqualTo(500);
+        assertThat(showBond("operator-3").get("amount").asLong()).isEqualTo(MIN_BOND);
+    }
+
+    @Test
+    @Order(7)
+    void interruptedRegistrationsAreCompletedByTheSameCommand() throws Exception {
+        Path directory = CLUSTER.createDirectory("acme");
+        Path networkFile = CLUSTER.getDeployment().getNetworkFile();
+        Path hostFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1\n".repeat(4));
+        Path operatorDirectory = directory.resolve("operator");
+        CommandResult.runCommand(
+                        "operator",
+                        "create",
+                        "acme",
+                        "--network",
+                        networkFile,
+                        "--hosts",
+                        hostFile,
+                        "--cluster",
+                        operatorDirectory)
+                .requireSuccess();
+        Object[][] registrations = {
+            {"operator", "register", operatorDirectory.resolve("operator.json")},
+            {"committee", "register", 2, "--operators", "operator-0,operator-1,operator-2,operator-3"}
+        };
+        for (Object[] registration : registrations) {
+            interruptAfterSubmission(registration);
+
+            CLUSTER.runCommand(registration).requireSuccess();
+            assertRefused("already_registered", "refused", registration);
+        }
+    }
+
+    /** No batch is confirmed while partition 1 is paused. */
+    private static void interruptAfterSubmission(Object... arguments) throws Exception {
         NodeSpec partition = CLUSTER.getDeployment().listNodes(Role.LEDGER).getLast();
-        FutureTask<CommandResult> interrupted = new FutureTask<>(() -> CLUSTER.runCommand(post));
+        FutureTask<CommandResult> interrupted = new FutureTask<>(() -> CLUSTER.runCommand(arguments));
         CLUSTER.getCluster().pauseNode(partition);
         try {
             Thread thread = Thread.ofPlatform().start(interrupted);
             waitUntil(
                     "the command awaits the batch",
-                    () -> getBalance(treasury) == 1_300 && thread.getState() == Thread.State.TIMED_WAITING);
+                    () -> Stream.of(thread.getStackTrace())
+                                    .anyMatch(frame -> frame.getMethodName().equals("awaitConfirmed"))
+                            && thread.getState() == Thread.State.TIMED_WAITING);
             thread.interrupt();
             assertThat(interrupted.get().exitCode()).isNotEqualTo(ExitCode.OK);
         } finally {
             CLUSTER.getCluster().resumeNode(partition);
         }
-
-        assertThat(runJsonCommand(post).at("/bond/amount").asLong()).isEqualTo(MIN_BOND + 700);
-        assertThat(runJsonCommand(post).at("/bond/amount").asLong()).isEqualTo(MIN_BOND + 1_400);
     }
 
     private static void assertRefused(String expectedCode, String expectedMessage, Object... arguments) {
