@@ -18,4 +18,8 @@ A checksum that may be omitted protects nobody who omits it. `wallet send`, the 
 therefore refuses a key without one. A key that holds funds is exempt: a mistyped key has none, and the keys that people have
 already exchanged keep working. A wrong merchant key only leads to a refused payment, so there the checksum is optional.
 
+Released scripts compare `public_key` and pass it to `wallet send`, so it must be in lower case and still be checked. `wallet create` therefore
+generates keys until the sum of the digits, weighted by position, is a multiple of 1,021. That detects every wrong digit and every transposition.
+A mistyped key of any other origin passes this and the point check about once in 16,000 times, by calculation.
+
 The wire decoders do not check the point. That would add about one verification to each payment, and make logged commands undecodable.

@@ -178,7 +178,7 @@ export class Cluster {
     await this.issueFunds(publicKey, amount);
     const fundWallet = async () => (await this.runCommand("wallet", "fund", "--amount", amount, "-w", directory)).exitCode === 0;
     if (!(await waitUntil(fundWallet, 60_000))) throw new Error(`wallet fund --amount ${amount} failed for 60 s`);
-    return { directory, publicKey: this.sdk.parsePublicKey(publicKey) };
+    return { directory, publicKey };
   }
 
   /** Returns the body of `POST /v1/payments` for a new tap at terminal 1. */

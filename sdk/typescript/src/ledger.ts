@@ -32,7 +32,7 @@ import {
   type Spend,
   spendCodec,
 } from "./objects.js";
-import { validatePublicKey } from "./public-key.js";
+import { normalizePublicKey, validatePublicKey } from "./public-key.js";
 import { Deadline, retryUntil } from "./retry.js";
 import { CallError, type Endpoint, getOnlyElement, type Method, TlsTransport, type Transport } from "./transport.js";
 import { evidenceCodec } from "./votes.js";
@@ -297,12 +297,14 @@ export class Ledger {
     return genesisTimeMillis + height * batchIntervalMillis;
   }
 
-  getAccount(account: Hex) {
+  getAccount(accountKey: string) {
+    const account = normalizePublicKey(accountKey);
     return this.#call(this.#network.getAccountPartition(account), METHODS.getAccount, account);
   }
 
   /** Adds the reserved part of the balance, and the newest batch all of whose credits the balance includes. */
-  getAccountDetails(account: Hex) {
+  getAccountDetails(accountKey: string) {
+    const account = normalizePublicKey(accountKey);
     return this.#call(this.#network.getAccountPartition(account), METHODS.getAccountDetails, account);
   }
 
@@ -317,7 +319,8 @@ export class Ledger {
   }
 
   /** Returns the live locks. A lock may appear twice if another one closes between two pages. */
-  async getOwnerLocks(committeeId: number, owner: Hex): Promise<LockStatus[]> {
+  async getOwnerLocks(committeeId: number, ownerKey: string): Promise<LockStatus[]> {
+    const owner = normalizePublicKey(ownerKey);
     const partition = this.#network.getOwnerPartition({ committeeId, owner });
     const locks: LockStatus[] = [];
     let firstLockId: Hex | undefined;

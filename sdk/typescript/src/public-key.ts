@@ -19,14 +19,20 @@ export function formatPublicKey(key: Hex): string {
     .join("");
 }
 
-/** Returns the key in lower case. It must be a curve point of prime order, and mixed case must be its checksum. */
-export function validatePublicKey(text: string): Hex {
+/** Returns the key in lower case. Mixed case must be its checksum. */
+export function normalizePublicKey(text: string): Hex {
   const key = text.toLowerCase();
   encode(keyCodec, key);
   requireValid(
-    [key, key.toUpperCase(), formatPublicKey(key)].includes(text),
+    text === key || text === key.toUpperCase() || text === formatPublicKey(key),
     `public key ${text} does not match its checksum; check each digit and its case`,
   );
+  return key;
+}
+
+/** Like `normalizePublicKey`, and requires a curve point of prime order. */
+export function validatePublicKey(text: string): Hex {
+  const key = normalizePublicKey(text);
   requireValid(hasPrimeOrder(key), `public key ${text} is not a curve point of prime order; check each digit`);
   return key;
 }

@@ -27,7 +27,7 @@ import {
   type Spend,
   sumAmounts,
 } from "./objects.js";
-import { validatePublicKey } from "./public-key.js";
+import { normalizePublicKey, validatePublicKey } from "./public-key.js";
 import { isRetryable } from "./refusals.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import type { Store } from "./store.js";
@@ -126,8 +126,13 @@ export class Wallet {
    * restart. Later, or with another amount, its payment ID is refused with `payment_id_reused`.
    */
   async pay(invoice: Invoice): Promise<Payment> {
-    const { payee, amount, paymentId } = invoice;
-    const recordKey = computeHash(this.network.networkId, "wallet/invoice", encode(invoiceCodec, invoice));
+    const { amount, paymentId } = invoice;
+    const payee = normalizePublicKey(invoice.payee);
+    const recordKey = computeHash(
+      this.network.networkId,
+      "wallet/invoice",
+      encode(invoiceCodec, { ...invoice, payee }),
+    );
     let payment = this.#state.payments.entries.get(recordKey)?.payment;
     if (payment === undefined) {
       const digest = computeInvoiceDigest(this.network.networkId, this.publicKey, payee, paymentId);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { EncodingError, formatPublicKey, parsePublicKey, signOperation } from "../src/index.js";
 import { LEDGER_KEY } from "./vectors.js";
-import { createWallet } from "./wallet-fixtures.js";
+import { createInvoice, createWallet } from "./wallet-fixtures.js";
 
 const CHECKSUMMED = "d75a980182B10AB7d54Bfed3C964073A0eE172f3dAa62325Af021a68f707511A";
 const PLAIN = CHECKSUMMED.toLowerCase();
@@ -29,4 +29,18 @@ test("nothing is signed for a key that is off the curve or has mixed order", asy
     );
   }
   assert.equal((await wallet.send(CHECKSUMMED, 1_000n)).kind, "accepted");
+});
+
+test("queries and invoices take either form of a key", async (context) => {
+  const { wallet } = await createWallet(context, 1_000n);
+  const { ledger, publicKey } = wallet;
+  const checksummed = formatPublicKey(publicKey);
+  assert.equal((await ledger.getOwnerLocks(0, checksummed)).length, 1);
+  assert.deepEqual(await ledger.getAccountDetails(checksummed), await ledger.getAccountDetails(publicKey));
+  const invoice = createInvoice(10n);
+  assert.deepEqual(
+    await wallet.pay({ ...invoice, payee: CHECKSUMMED }),
+    await wallet.pay({ ...invoice, payee: PLAIN }),
+  );
+  await assert.rejects(wallet.pay({ ...invoice, payee: CHECKSUMMED.replace("B", "b") }), /checksum/);
 });

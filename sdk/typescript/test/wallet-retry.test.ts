@@ -39,3 +39,12 @@ for (const options of [{}, { requestId: "top-up" }]) {
     assert.equal(restarted.getBalance().pending, 1_000n);
   });
 }
+
+test("a send without a request ID is a new transfer, also while an equal one is pending", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "pending");
+  transport.startGateways();
+
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "accepted");
+  assert.equal(wallet.getBalance().spendable, 200n);
+});

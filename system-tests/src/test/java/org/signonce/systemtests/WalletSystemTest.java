@@ -185,6 +185,7 @@ class WalletSystemTest {
                 .requireSuccess()
                 .stdout()
                 .strip();
+        assertThat(List.of(bobKey, merchant)).allMatch(key -> key.matches("[0-9a-f]{64}"));
         Path apiKey = root.resolve("terminal.key");
         runCommand(
                         "merchant",
@@ -324,20 +325,38 @@ class WalletSystemTest {
                         .isEqualTo(ExitCode.USAGE);
             }
         }
-        assertThat(runCommand("wallet", "send", "-w", alice, "--to", plain, "--amount", 1)
+        PublicKey foreignKey = SigningKey.fromSeed(new byte[32]).getPublicKey();
+        assertThat(runCommand("wallet", "send", "-w", alice, "--to", foreignKey, "--amount", 1)
                         .stderr())
                 .contains("has no checksum");
 
-        runWalletCommand("send", alice, "--to", plain, "--amount", 10, "--no-checksum");
-        CLUSTER.issueFunds(PublicKey.fromHex(plain), 1);
+        runWalletCommand("send", alice, "--to", plain, "--amount", 10);
+        runWalletCommand("send", alice, "--to", foreignKey, "--amount", 10, "--no-checksum");
+        CLUSTER.issueFunds(foreignKey, 1);
         // Only a public network tells the sender that the key holds funds.
-        assertThat(runCommand("wallet", "send", "-w", alice, "--to", plain, "--amount", 1)
+        assertThat(runCommand("wallet", "send", "-w", alice, "--to", foreignKey, "--amount", 1)
                         .stderr())
                 .contains("has no checksum");
         CLUSTER.runCommand("access", "set-mode", "public").requireSuccess();
-        runWalletCommand("send", alice, "--to", plain, "--amount", 10);
+        runWalletCommand("send", alice, "--to", foreignKey, "--amount", 10);
         CLUSTER.runCommand("access", "set-mode", "private").requireSuccess();
-        assertThat(getSpendable(runWalletCommand("balance", alice))).isEqualTo(980);
+        assertThat(getSpendable(runWalletCommand("balance", alice))).isEqualTo(970);
+    }
+
+    @Test
+    void reclaimFailsUntilEveryLockIsConfirmed() throws Exception {
+        Path wallet = createWalletDirectory();
+        CLUSTER.issueFunds(PublicKey.fromHex(getKey(wallet)), 1_000);
+        ClusterExtension.waitUntil("a reclaim precedes the confirmation of a lock", () -> {
+            runWalletCommand("fund", wallet, "--amount", 1, "--no-wait");
+            CommandResult result = runCommand("wallet", "reclaim", "-w", wallet);
+            return result.exitCode() == ExitCode.UNAVAILABLE && result.stderr().contains("is not queued");
+        });
+
+        runWalletCommand("sync", wallet, "--wait");
+
+        assertThat(runWalletCommand("reclaim", wallet).findValuesAsText("reclaim_queued"))
+                .containsOnly("true");
     }
 
     /** These are the steps of the operator guide. They close the genesis committee, so this test runs last. */
@@ -383,7 +402,7 @@ class WalletSystemTest {
     }
 
     private static String getKey(Path directory) {
-        return runWalletCommand("key", directory).get("public_key").asText();
+        return runWalletCommand("key", directory).get("checksummed_key").asText();
     }
 
     private static <T> List<T> runWhilePaused(List<NodeSpec> nodes, List<Callable<T>> tasks) throws Exception {

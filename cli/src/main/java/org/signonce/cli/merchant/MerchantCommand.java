@@ -106,7 +106,9 @@ public final class MerchantCommand {
             requireReversalKey(network, reversalKey);
         }
         PublicKey merchant = MerchantRegistration.register(network.readNetwork(), keyFile, reversalKey);
-        output.printResult(Map.of("merchant", merchant), merchant.toChecksummedHex());
+        output.printProgress("The key with its checksum, for people to copy: " + merchant.toChecksummedHex());
+        output.printResult(
+                Map.of("merchant", merchant, "checksummed_key", merchant.toChecksummedHex()), merchant.toString());
     }
 
     @Command(name = "api-key", description = "Issue the API key of a terminal or a merchant. The acquirer runs this.")

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli injects the required option.
 final class SendCommand extends WalletSubcommand {
     /** {@code resumed} is true if this run has completed an earlier one. */
-    private record Sent(Hash spendId, long amount, String recipient, boolean resumed) {}
+    private record Sent(Hash spendId, long amount, PublicKey recipient, boolean resumed) {}
 
     @Option(
             names = "--to",
@@ -47,7 +47,9 @@ final class SendCommand extends WalletSubcommand {
     @Override
     void execute() throws IOException {
         PublicKey recipient = PublicKey.fromHex(recipientHex);
-        if (!skipsChecksum && !recipientHex.equals(recipient.toChecksummedHex())) {
+        if (!skipsChecksum
+                && !recipientHex.equals(recipient.toChecksummedHex())
+                && !SelfCheckingKeys.isSelfChecking(recipient)) {
             requireKnownKey(recipient);
         }
         try (Wallet wallet = openWallet()) {
@@ -102,7 +104,7 @@ final class SendCommand extends WalletSubcommand {
         String text =
                 "Sent %d in spend %s. The recipient can pay with it once it is confirmed.".formatted(amount, spendId);
         output.printResult(
-                new Sent(spendId, amount, recipientHex, isResumed),
+                new Sent(spendId, amount, recipient, isResumed),
                 isResumed
                         ? text
                                 + "\nThis completed the earlier send. To send the amount a second time, run the command again."

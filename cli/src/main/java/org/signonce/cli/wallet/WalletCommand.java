@@ -3,13 +3,13 @@ package org.signonce.cli.wallet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.Map;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,20 +35,22 @@ import picocli.CommandLine.Option;
 public final class WalletCommand {
     @Command(name = "create", description = "Create a wallet with a new key.")
     static final class Create extends WalletSubcommand {
-        private record Created(String publicKey, String keyFile) {}
+        private record Created(PublicKey publicKey, String checksummedKey, String keyFile) {}
 
         @Mixin
         private final NetworkOptions network = new NetworkOptions();
 
         @Override
         void execute() throws IOException {
-            try (Wallet wallet = createWallet(network, SigningKey.generate(new SecureRandom()))) {
+            try (Wallet wallet = createWallet(network, SelfCheckingKeys.generateKey())) {
                 var created = new Created(
-                        wallet.getPublicKey().toChecksummedHex(), getKeyFile().toString());
+                        wallet.getPublicKey(),
+                        wallet.getPublicKey().toChecksummedHex(),
+                        getKeyFile().toString());
                 output.printResult(
                         created,
                         "Created wallet %s%nBack up %s; it is all that 'wallet restore' needs."
-                                .formatted(created.publicKey(), created.keyFile()));
+                                .formatted(created.checksummedKey(), created.keyFile()));
             }
         }
     }
@@ -78,8 +80,9 @@ public final class WalletCommand {
     static final class ShowKey extends WalletSubcommand {
         @Override
         void execute() {
-            String publicKey = Wallet.readKey(getKeyFile()).getPublicKey().toChecksummedHex();
-            output.printResult(Map.of("public_key", publicKey), publicKey);
+            PublicKey key = Wallet.readKey(getKeyFile()).getPublicKey();
+            output.printResult(
+                    Map.of("public_key", key, "checksummed_key", key.toChecksummedHex()), key.toChecksummedHex());
         }
     }
 

@@ -1,0 +1,31 @@
+package org.signonce.cli.wallet;
+
+import java.security.SecureRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+
+/** Keys whose digits have a weighted sum of zero, so that a typing error is detected in lower case too. See journal/key-checksums.md. */
+final class SelfCheckingKeys {
+    /** A prime above 64 detects every wrong digit and every transposition. It is also the mean number of generated keys. */
+    private static final int MODULUS = 1021;
+
+    private SelfCheckingKeys() {}
+
+    static SigningKey generateKey() {
+        SecureRandom random = new SecureRandom();
+        return Stream.generate(() -> SigningKey.generate(random))
+                .filter(key -> isSelfChecking(key.getPublicKey()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    static boolean isSelfChecking(PublicKey key) {
+        String hex = key.toString();
+        int weightedSum = IntStream.range(0, hex.length())
+                .map(index -> (index + 1) * Character.digit(hex.charAt(index), 16))
+                .sum();
+        return weightedSum % MODULUS == 0;
+    }
+}
