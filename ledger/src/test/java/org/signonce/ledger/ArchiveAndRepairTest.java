@@ -141,6 +141,34 @@ class ArchiveAndRepairTest {
         assertHistoryHolds();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageToARecordThatTheMirrorLacksDoesNotStallThePartition(boolean isRestarted) {
+        ledger.simulation.getNetwork().isolate(List.of(mirror.getEndpoint()));
+        LedgerClient client = new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO);
+        for (int count = 0; count < 4; count++) {
+            client.submitOperation(
+                    client.signOperation(
+                            new Operation.Issue(ledger.keys.createKey().getPublicKey(), 1), ledger.keys.issuerKey),
+                    _ -> {});
+            ledger.simulation.runFor(Duration.ofMillis(50));
+            if (count == 1) {
+                String segment = listHistoryFiles(primary.getDisk()).getLast();
+                primary.getDisk().corruptByte(segment, (int)
+                        ((long) getStatus(primary).get("log_bytes") - Long.parseLong(segment, 7, 23, 16)));
+            }
+        }
+        if (isRestarted) {
+            primary.kill();
+            ledger.start(primary);
+        }
+        ledger.simulation.getNetwork().heal();
+
+        pay(liveLock, 1);
+
+        assertHistoryHolds();
+    }
+
     @Test
     void damageToBothCopiesStaysReportedAndHaltsNoNode() {
         for (SimulatedMachine machine : ledger.machines) {

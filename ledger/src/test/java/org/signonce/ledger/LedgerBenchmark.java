@@ -216,7 +216,7 @@ public final class LedgerBenchmark {
         expireLocks(Math.min(lockCount, MAX_ACTIVE_LOCKS));
         primary.close();
         try (Stream<Path> paths = Files.walk(root.resolve("primary"))) {
-            for (Path path : paths.toList().reversed()) {
+            for (Path path : paths.skip(1).toList().reversed()) {
                 Files.delete(path);
             }
         }

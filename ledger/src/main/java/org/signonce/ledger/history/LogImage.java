@@ -2,6 +2,8 @@ package org.signonce.ledger.history;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.RepairableLog;
@@ -20,6 +22,9 @@ final class LogImage {
     /** The record in which the last read ended, so that a sequential copy need not search each segment again. */
     private volatile long knownPosition;
 
+    /** Records that the peer does not have yet, so that memory is their only other copy. */
+    final NavigableMap<Long, byte[]> unmirroredRecords = new ConcurrentSkipListMap<>();
+
     LogImage(RepairableLog log) {
         this.log = log;
     }
@@ -31,8 +36,12 @@ final class LogImage {
         return fields.getLong(0) == position && length >= 0 && length <= RecordLog.MAX_RECORD_BYTES ? (int) length : -1;
     }
 
-    /** Returns null unless the segments hold an intact, durable record at {@code position}. Blocks. */
+    /** Returns null unless memory or the segments hold an intact, durable record at {@code position}. Blocks. */
     byte @Nullable [] findRecord(long position) {
+        byte[] unmirrored = unmirroredRecords.get(position);
+        if (unmirrored != null && position < log.getDurablePosition()) {
+            return unmirrored;
+        }
         try {
             return position >= log.getSegmentStart(position) && position < log.getDurablePosition()
                     ? log.readBlocking(position)

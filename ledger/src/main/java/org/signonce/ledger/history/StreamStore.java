@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -79,6 +80,11 @@ public final class StreamStore {
 
     public RepairableLog getLog() {
         return log;
+    }
+
+    /** Returns the records, by position, that reads take from memory. The primary adds and removes them. */
+    public NavigableMap<Long, byte[]> getUnmirroredRecords() {
+        return logImage.unmirroredRecords;
     }
 
     public PointerIndex getIndex() {

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -20,6 +19,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.RepairableLog;
 import org.signonce.runtime.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,18 +40,19 @@ public final class MirroredLog {
 
     private record Waiter(long position, Runnable onCommitted) {}
 
-    private record Recovery(BiConsumer<List<RecordLog.Entry>, Runnable> applier, Runnable onRecovered) {}
+    private record Recovery(
+            long uncommittedPosition, BiConsumer<List<RecordLog.Entry>, Runnable> applier, Runnable onRecovered) {}
 
     private final Environment environment;
     private final int partition;
     private final @Nullable Endpoint mirror;
     private final StreamStore store;
-    private final RecordLog log;
+    private final RepairableLog log;
     private final IoQueue reads;
     private final LongSupplier snapshotPosition;
     private final Backoff backoff;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-    private final TreeMap<Long, byte[]> unsyncedCommands = new TreeMap<>();
+
     private LogTail tail = LogTail.EMPTY;
     private @Nullable Recovery recovery;
     private long sessionToken;
@@ -100,18 +101,23 @@ public final class MirroredLog {
     /**
      * Passes the records after {@code applied} to {@code applier}, which calls back for more: first the local ones, then those
      * that only the mirror holds. Nothing may be appended before {@code onRecovered} runs.
+     *
+     * @param uncommittedPosition no record from here on was committed, so damage there ends the log
      */
-    public void recover(LogTail applied, BiConsumer<List<RecordLog.Entry>, Runnable> applier, Runnable onRecovered) {
+    public void recover(
+            LogTail applied,
+            long uncommittedPosition,
+            BiConsumer<List<RecordLog.Entry>, Runnable> applier,
+            Runnable onRecovered) {
         tail = applied;
-        replayLocalRecords(new Recovery(applier, onRecovered));
+        replayLocalRecords(new Recovery(uncommittedPosition, applier, onRecovered));
     }
 
     /** Appends {@code command} and returns its position. */
     public long append(byte[] command) {
         long position = appendRecord(tail.createNextRecord(command));
-        unsyncedCommands.put(position, command);
+
         log.awaitDurable(() -> {
-            unsyncedCommands.remove(position);
             maybeSendRecords();
             releaseWaiters();
         });
@@ -127,9 +133,10 @@ public final class MirroredLog {
         }
     }
 
-    /** Returns null once the command is durable. */
-    public byte @Nullable [] findUnsyncedCommand(long position) {
-        return unsyncedCommands.get(position);
+    /** Returns null once the command is committed. */
+    public byte @Nullable [] findUncommittedCommand(long position) {
+        byte[] record = store.getUnmirroredRecords().get(position);
+        return record == null ? null : LogTail.extractCommand(record);
     }
 
     public LogTail getTail() {
@@ -160,10 +167,12 @@ public final class MirroredLog {
 
     private long appendRecord(byte[] record) {
         tail = LogTail.of(new RecordLog.Entry(log.append(record), record));
+        store.getUnmirroredRecords().put(tail.recordPosition(), record);
         return tail.recordPosition();
     }
 
     private void releaseWaiters() {
+        store.getUnmirroredRecords().headMap(getCommittedPosition()).clear();
         while (!waiters.isEmpty() && waiters.peek().position() <= getCommittedPosition()) {
             waiters.remove().onCommitted().run();
         }
@@ -185,24 +194,49 @@ public final class MirroredLog {
             onReplayed.run();
             return;
         }
-        readRecords(tail.endPosition(), () -> replayRecords(running, onReplayed), entries -> {
-            tail = LogTail.of(entries.getLast());
-            running.applier().accept(entries, () -> replayRecords(running, onReplayed));
-        });
+        replayNext(running, MirrorMethods.TRANSFER_BYTES, () -> replayRecords(running, onReplayed));
     }
 
-    /** Reads one transfer of durable records, or runs {@code retry} after a delay. */
-    private void readRecords(long position, Runnable retry, Consumer<List<RecordLog.Entry>> onRead) {
-        long toPosition = Math.min(log.getDurablePosition(), position + MirrorMethods.TRANSFER_BYTES);
+    /** Halves {@code maxBytes} until the records before one that no node can read are applied. */
+    private void replayNext(Recovery running, int maxBytes, Runnable next) {
+        long position = tail.endPosition();
+        readRecords(
+                position,
+                maxBytes,
+                entries -> {
+                    tail = LogTail.of(entries.getLast());
+                    running.applier().accept(entries, next);
+                },
+                failure -> {
+                    boolean isLost = failure.code() == ErrorCode.NOT_FOUND;
+                    if (isLost && maxBytes > 1) {
+                        replayNext(running, maxBytes / 2, next);
+                    } else if (isLost && position >= running.uncommittedPosition() && log.tryDiscardFrom(position)) {
+                        LOGGER.warn("dropped the uncommitted records from the damaged one at position={}", position);
+                        next.run();
+                    } else {
+                        retryRead(failure, next);
+                    }
+                });
+    }
+
+    private void readRecords(
+            long position,
+            int maxBytes,
+            Consumer<List<RecordLog.Entry>> onRead,
+            Consumer<CallResult.Failure<?>> onFailure) {
+        long toPosition = Math.min(log.getDurablePosition(), position + maxBytes);
         store.submit(reads, reader -> reader.readRecords(position, toPosition), result -> {
             switch (result) {
                 case CallResult.Success<List<RecordLog.Entry>>(List<RecordLog.Entry> entries) -> onRead.accept(entries);
-                case CallResult.Failure<List<RecordLog.Entry>> failure -> {
-                    LOGGER.warn("cannot read the log at position={}: {}", position, failure.message());
-                    environment.schedule(READ_RETRY_DELAY, retry);
-                }
+                case CallResult.Failure<List<RecordLog.Entry>> failure -> onFailure.accept(failure);
             }
         });
+    }
+
+    private void retryRead(CallResult.Failure<?> failure, Runnable retry) {
+        LOGGER.warn("cannot read the log: {}", failure.message());
+        environment.schedule(READ_RETRY_DELAY, retry);
     }
 
     private void finishRecovery(Recovery finished) {
@@ -309,11 +343,13 @@ public final class MirroredLog {
         if (isSenderIdle && mirroredPosition < log.getDurablePosition()) {
             isSenderIdle = false;
             long durablePosition = log.getDurablePosition();
-            readRecords(mirroredPosition, () -> openSession(Objects.requireNonNull(mirror)), entries -> {
-                sendRecords(
-                        entries.stream().map(RecordLog.Entry::payload).toList(),
-                        entries.getLast().getNextPosition() >= durablePosition);
-            });
+            readRecords(
+                    mirroredPosition,
+                    MirrorMethods.TRANSFER_BYTES,
+                    entries -> sendRecords(
+                            entries.stream().map(RecordLog.Entry::payload).toList(),
+                            entries.getLast().getNextPosition() >= durablePosition),
+                    failure -> retryRead(failure, () -> openSession(Objects.requireNonNull(mirror))));
         }
     }
 

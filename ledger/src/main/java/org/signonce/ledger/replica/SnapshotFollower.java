@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogMirror;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.slf4j.Logger;
@@ -23,6 +24,9 @@ public final class SnapshotFollower {
     private final HistoryReplica replica;
     private final LogMirror mirror;
     private final SnapshotCopier copier;
+    /** Each attempt transfers the whole snapshot. */
+    private final Backoff copyBackoff;
+
     private boolean hasCaughtUp;
 
     public SnapshotFollower(Environment environment, StreamStore store, HistoryReplica replica, LogMirror mirror) {
@@ -31,6 +35,7 @@ public final class SnapshotFollower {
         this.replica = replica;
         this.mirror = mirror;
         copier = new SnapshotCopier(environment, store);
+        copyBackoff = new Backoff(INITIAL_POLL_INTERVAL, Duration.ofSeconds(30), environment.getRandom());
     }
 
     public void start() {
@@ -89,11 +94,14 @@ public final class SnapshotFollower {
                     if (copier.leavesGap(current, copied)) {
                         replica.markIncomplete();
                     }
+                    copyBackoff.reset();
+                    schedulePoll(/* isCurrent= */ true);
                 }
-                case CallResult.Failure<SnapshotHead> failure ->
+                case CallResult.Failure<SnapshotHead> failure -> {
                     LOGGER.warn("cannot copy the primary's snapshot: {}", failure.message());
+                    environment.schedule(copyBackoff.nextDelay(), this::pollPrimary);
+                }
             }
-            schedulePoll(result instanceof CallResult.Success<SnapshotHead>);
         });
     }
 

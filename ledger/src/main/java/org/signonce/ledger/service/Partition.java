@@ -222,6 +222,7 @@ public final class Partition {
     private void restore(SnapshotSelector.Selection selection, Runnable onRecovered) {
         SnapshotHead head = selection.head();
         long committedPosition = selection.committedPosition();
+        long uncommittedPosition = selection.uncommittedPosition();
         history = new HistoryFile(store, log, head.extent(), historyWrites);
         PartitionState restored = new PartitionState(setup, history);
         SnapshotStore.Content content = selection.content();
@@ -233,7 +234,10 @@ public final class Partition {
             state = restored;
             replica.start(head);
             log.recover(
-                    head.tail(), (entries, onApplied) -> replayRecords(entries, committedPosition, onApplied), () -> {
+                    head.tail(),
+                    uncommittedPosition,
+                    (entries, onApplied) -> replayRecords(entries, committedPosition, onApplied),
+                    () -> {
                         LOGGER.info(
                                 "recovered partition={} at height={} from snapshot_position={} and log_bytes={}",
                                 setup.partition(),

@@ -39,8 +39,13 @@ final class SnapshotSelector {
     /**
      * @param content null for a replay from genesis
      * @param committedPosition a position up to which the log is known to be committed
+     * @param uncommittedPosition a position from which on it is known not to be
      */
-    record Selection(SnapshotHead head, SnapshotStore.@Nullable Content content, long committedPosition) {}
+    record Selection(
+            SnapshotHead head,
+            SnapshotStore.@Nullable Content content,
+            long committedPosition,
+            long uncommittedPosition) {}
 
     private final Environment environment;
     private final StreamStore store;
@@ -52,6 +57,7 @@ final class SnapshotSelector {
     private final Backoff backoff;
     private SnapshotHead mirrorHead = SnapshotHead.createEmpty(0);
     private long committedPosition;
+    private boolean isMirrorComplete;
 
     SnapshotSelector(
             Environment environment,
@@ -97,6 +103,7 @@ final class SnapshotSelector {
     private void compareSnapshots(Endpoint mirror, SnapshotMethods.PeerStatus status) {
         mirrorHead = status.head();
         committedPosition = status.logPosition();
+        isMirrorComplete = status.isComplete();
         readUsableSnapshot(own -> {
             SnapshotHead ownHead = own.map(SnapshotStore.Content::head).orElse(SnapshotHead.createEmpty(0));
             if (status.isComplete() && mirrorHead.getPosition() > ownHead.getPosition()) {
@@ -196,14 +203,13 @@ final class SnapshotSelector {
         if (usable.isEmpty()) {
             LOGGER.info("no snapshot is usable; building the state from the whole log");
             snapshots.discard();
-            callback.accept(new Selection(SnapshotHead.createEmpty(newLineage), null, committedPosition));
+            select(SnapshotHead.createEmpty(newLineage), null);
             return;
         }
         SnapshotStore.Content content = usable.get();
         queue.submit(() -> prepareStreams(content, newLineage), extent -> {
             if (extent.isPresent()) {
-                callback.accept(new Selection(
-                        new SnapshotHead(content.head().tail(), extent.get()), content, committedPosition));
+                select(new SnapshotHead(content.head().tail(), extent.get()), content);
             } else {
                 finish(Optional.empty());
             }
@@ -222,6 +228,13 @@ final class SnapshotSelector {
             store.truncate(stream, extent.getSizeBytes(stream));
         }
         return Optional.of(extent);
+    }
+
+    /** A mirror that shows a sign of a lost disk proves nothing about the records that it lacks. */
+    private void select(SnapshotHead head, SnapshotStore.@Nullable Content content) {
+        boolean isMirrorIntact = isMirrorComplete && committedPosition >= Math.max(1, head.getPosition());
+        callback.accept(
+                new Selection(head, content, committedPosition, isMirrorIntact ? committedPosition : Long.MAX_VALUE));
     }
 
     private void retry(CallResult.Failure<?> failure) {

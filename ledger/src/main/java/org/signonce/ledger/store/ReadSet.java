@@ -43,7 +43,7 @@ public final class ReadSet implements HistorySource {
     @Override
     public byte[] readCommand(long position) {
         return commandsByPosition.computeIfAbsent(position, _ -> {
-            byte[] command = reader == null ? log.findUnsyncedCommand(position) : null;
+            byte[] command = reader == null ? log.findUncommittedCommand(position) : null;
             return command != null ? command : MirroredLog.readCommand(requireReader(), position);
         });
     }

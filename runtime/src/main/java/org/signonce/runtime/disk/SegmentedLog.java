@@ -206,9 +206,18 @@ final class SegmentedLog implements RepairableLog {
                 || !DiskStorage.callBlocking(() -> segments.hasRecordAt(position, endPosition))) {
             throw new IllegalArgumentException("no record starts at position " + position);
         }
+        tryDiscardFrom(position);
+    }
+
+    @Override
+    public boolean tryDiscardFrom(long position) {
+        if (isCommitting || pendingChangeCount > 0 || position < startPosition) {
+            return false;
+        }
         DiskStorage.runBlocking(() -> segments.truncateFrom(position));
         endPosition = position;
         durablePosition = position;
+        return true;
     }
 
     @Override

@@ -139,12 +139,12 @@ public final class StorageScrubber {
         });
     }
 
-    /** Follows the repair of one file from its first damaged record to its end. */
+    /** Verifies one file until it is intact or deleted. */
     private void watchLog(String name, RepairableLog log, String file, long position, boolean isFirst) {
         long endPosition = log.getSegmentEnd(position);
         // The owner may have truncated the log during a pass, after which only the start of a file is known to be a
         // record.
-        log.verify(isFirst ? log.getSegmentStart(position) : position, endPosition, reached -> {
+        log.verify(log.getSegmentStart(position), endPosition, reached -> {
             boolean isDamaged = reached < Math.min(endPosition, log.getDurablePosition());
             if (recordCheck(file, isDamaged) || (isDamaged && !isFirst)) {
                 repairer.repairLog(name, reached);

@@ -33,4 +33,7 @@ public interface RepairableLog extends RecordLog {
      * range of the old records instead. Blocks. Returns false, and does nothing, while an append or a deletion is pending.
      */
     boolean trySkipTo(long position);
+
+    /** Like {@link #truncateFrom}, for a damaged record. Returns false if a change is pending or the record is deleted. */
+    boolean tryDiscardFrom(long position);
 }
