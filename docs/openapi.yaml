@@ -79,21 +79,7 @@ paths:
             Signonce-Admit-Percent: {$ref: "#/components/headers/AdmitPercent"}
           content:
             application/json:
-              schema:
-                type: object
-                required: [results]
-                additionalProperties: false
-                properties:
-                  results:
-                    type: array
-                    items:
-                      oneOf:
-                        - type: object
-                          required: [payment]
-                          additionalProperties: false
-                          properties:
-                            payment: {$ref: "#/components/schemas/Payment"}
-                        - $ref: "#/components/schemas/Error"
+              schema: {$ref: "#/components/schemas/BatchResults"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payments/{id}:
     get:
@@ -160,19 +146,37 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              required: [payment, payment_id]
-              additionalProperties: false
-              properties:
-                payment: {$ref: "#/components/schemas/Hex", description: The bytes from the wallet.}
-                payment_id: {$ref: "#/components/schemas/PaymentId"}
+            schema: {$ref: "#/components/schemas/Reversal"}
       responses:
         "200":
           description: The reversal is final, and no gateway accepts a later submission. The status is `voided` or `refund_due`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reversal-batches:
+    post:
+      operationId: reversePaymentBatch
+      summary: Cancel the payments of up to 256 taps
+      description: |
+        For a terminal that never submits these payments again. Each item is treated as by `reversePayment`, except that its
+        result does not wait until the reversal is final.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reversals]
+              additionalProperties: false
+              properties:
+                reversals: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/Reversal"}}
+      responses:
+        "200":
+          description: One result per reversal, in the order of the request.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BatchResults"}
         default: {$ref: "#/components/responses/Error"}
   /v1/settlement:
     get:
@@ -269,6 +273,28 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
   schemas:
+    Reversal:
+      type: object
+      required: [payment, payment_id]
+      additionalProperties: false
+      properties:
+        payment: {$ref: "#/components/schemas/Hex", description: The bytes from the wallet.}
+        payment_id: {$ref: "#/components/schemas/PaymentId"}
+    BatchResults:
+      type: object
+      required: [results]
+      additionalProperties: false
+      properties:
+        results:
+          type: array
+          items:
+            oneOf:
+              - type: object
+                required: [payment]
+                additionalProperties: false
+                properties:
+                  payment: {$ref: "#/components/schemas/Payment"}
+              - $ref: "#/components/schemas/Error"
     Hex: {type: string, pattern: "^[0-9a-f]+$"}
     Amount: {type: integer, format: int64, minimum: 1}
     PaymentId:

@@ -28,7 +28,8 @@ import org.signonce.runtime.config.Json;
  * @param committeeSize n, the number of operators in a committee; by default as many as possible
  * @param threshold k, the number of votes in a certificate; by default {@link CommitteeQuorum#createDefault}
  * @param committees number of genesis committees; 0 selects the fewest that include every operator
- * @param shardsPerCommittee initial shards of a committee at each operator; 0 selects {@code nodesPerOperator}
+ * @param shardsPerCommittee initial shards of a committee at each operator; 1 by default, because a shard splits by itself;
+ *     0 selects {@code nodesPerOperator}
  * @param replicationFactor members of each shard; 0 selects 3, or {@code nodesPerOperator} if that is less
  * @param ledgerPartitions number of ledger partitions
  * @param ledgerMirrors whether each ledger partition has a synchronous mirror
@@ -75,7 +76,7 @@ public record Topology(
     private static final int MIN_SIZE_FOR_STATED_THRESHOLD = 5;
 
     private static final List<String> COMMITTEE_KEYS =
-            List.of("operators", "committee_size", "threshold", "committees");
+            List.of("operators", "committee_size", "threshold", "committees", "shards_per_committee");
 
     public Topology {
         var _ = new CommitteeQuorum(threshold, committeeSize);
@@ -119,8 +120,10 @@ public record Topology(
             throw new ConfigException(file + ": expected a JSON object", null);
         }
         JsonNode current = Json.getMapper().valueToTree(this);
-        if (stated.path("committees").equals(IntNode.valueOf(0))) {
-            stated.remove("committees");
+        for (String key : List.of("committees", "shards_per_committee")) {
+            if (stated.path(key).equals(IntNode.valueOf(0))) {
+                stated.remove(key);
+            }
         }
         for (String key : COMMITTEE_KEYS) {
             if (!stated.has(key)) {
@@ -167,7 +170,7 @@ public record Topology(
         private @Nullable Integer committeeSize;
         private @Nullable Integer threshold;
         private int committees;
-        private int shardsPerCommittee;
+        private int shardsPerCommittee = 1;
         private int replicationFactor;
         private final Map<String, Object> controller = new TreeMap<>();
         private int ledgerPartitions = 2;

@@ -34,7 +34,7 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GUARANTORS, 8", "GATEWAYS, 14"})
+    @CsvSource({"GUARANTORS, 3", "GATEWAYS, 6"})
     void recoversAfterAllGatewaysPause(Bottleneck bottleneck, int recoverySeconds) {
         var fleet = new TerminalFleet(bottleneck, IGNORE_ADVICE_SHARE);
 
@@ -45,13 +45,14 @@ class FlowControlTest {
 
     /** The control, which shows that the simulation can find a collapse. */
     @Test
-    void collapsesAfterThePauseIfNoTerminalFollowsAdvice() {
+    void collapsesInAnOverloadIfNoTerminalFollowsAdvice() {
         var fleet = new TerminalFleet(Bottleneck.GATEWAYS, /* ignoreAdviceShare= */ 1);
 
-        pauseGateways(fleet);
-        fleet.runLoad(NORMAL_LOAD, 14);
+        fleet.runLoad(3, 2);
+        Interval overload = fleet.runLoad(3, 1);
+        fleet.runLoad(0, 1);
 
-        assertThat(fleet.runLoad(NORMAL_LOAD, 2).getSuccessRatio()).isLessThan(0.1);
+        assertThat(overload.getGoodputPerSecond()).isLessThan(0.1 * Bottleneck.GATEWAYS.capacityPerSecond);
     }
 
     @Test
@@ -61,8 +62,8 @@ class FlowControlTest {
 
         Interval overload = fleet.runLoad(3, 10);
 
-        assertRecovery(fleet, NORMAL_LOAD, 8);
-        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.75 * Bottleneck.GUARANTORS.capacityPerSecond);
+        assertRecovery(fleet, NORMAL_LOAD, 3);
+        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.9 * Bottleneck.GUARANTORS.capacityPerSecond);
     }
 
     /** A latency that no queue causes must not keep the terminals throttled. */

@@ -120,6 +120,30 @@ class HttpApiTest {
                         .get("status")
                         .asText())
                 .isEqualTo("voided");
+        List<Map<String, String>> reversals = Stream.of(signPayment(wallets.getFirst(), 6), payments.get(1))
+                .map(payment -> Map.of(
+                        "payment",
+                        HexFormat.of().formatHex(payment.encode()),
+                        "payment_id",
+                        payment.spend().paymentId().toString()))
+                .toList();
+        var misnamed = Map.of(
+                "payment",
+                HexFormat.of().formatHex(payments.get(2).encode()),
+                "payment_id",
+                reversals.getFirst().get("payment_id"));
+        JsonNode results = post(
+                        "/v1/reversal-batches",
+                        Map.of("reversals", List.of(reversals.getFirst(), misnamed, reversals.getLast())))
+                .requireSuccess()
+                .get("results");
+        assertThat(Stream.of("/0/payment/status", "/1/error/code", "/2/payment/status")
+                        .map(pointer -> results.at(pointer).asText()))
+                .containsExactly("voided", "wrong_payment_id", "refund_due");
+        assertThat(post("/v1/reversal-batches", Map.of("reversals", List.of(misnamed)))
+                        .requireSuccess()
+                        .findValues("error"))
+                .hasSize(1);
         assertThat(get("/v1/payments/" + id)
                         .requireSuccess()
                         .get("refunded_amount")

@@ -119,6 +119,10 @@ public final class GatewayRouter {
         return Objects.requireNonNull(links.get(gateway));
     }
 
+    List<GatewayLink> listKeptLinks() {
+        return orderedLinks.subList(0, Math.min(KEPT_GATEWAYS, orderedLinks.size()));
+    }
+
     boolean areAllDown() {
         for (GatewayLink link : orderedLinks) {
             if (link.getState() != GatewayLink.State.DOWN) {

@@ -26,6 +26,12 @@ public final class PaymentDispatcher {
     /** The gateway's timeout is shorter by this much, so that its answer to a late payment does not pass for silence. */
     private static final long REPLY_MARGIN_MILLIS = 10;
 
+    /** A reply this long after the deadline decides nothing, but still carries advice and shows that the gateway is alive. */
+    private static final long LATE_REPLY_MILLIS = 1_000;
+
+    private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(600);
+    private static final int RENEWALS_PER_TAP = 4;
+
     private final Environment environment;
     private final GatewayRouter router;
     private final GatewayClient client;
@@ -34,6 +40,7 @@ public final class PaymentDispatcher {
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
     private long lastLatencyMillis;
     private long lastPartitionKey;
+    private int remainingRenewalCount;
 
     /** One payment in flight. */
     public static final class Dispatch {
@@ -72,7 +79,7 @@ public final class PaymentDispatcher {
     public PaymentDispatcher(Environment environment, GatewayRouter router, long minHedgeDelayMillis) {
         this.environment = environment;
         this.router = router;
-        this.client = new GatewayClient(environment, REPLY_MARGIN_MILLIS);
+        this.client = new GatewayClient(environment, 2 * REPLY_MARGIN_MILLIS + LATE_REPLY_MILLIS);
         this.throttle = new TapThrottle(environment);
         this.minHedgeDelayMillis = minHedgeDelayMillis;
     }
@@ -82,11 +89,28 @@ public final class PaymentDispatcher {
         if (!router.hasUsableGateway()) {
             return false;
         }
-        boolean isAdmitted = throttle.tryAdmit();
-        if (!isAdmitted && throttle.tryBeginRenewal()) {
+        if (throttle.needsAdvice()) {
+            scheduleRenewals();
+        }
+        return throttle.tryAdmit();
+    }
+
+    /** A terminal that refuses its taps gets no replies, and would learn late that the overload has ended. */
+    private void scheduleRenewals() {
+        boolean isScheduled = remainingRenewalCount > 0;
+        remainingRenewalCount = RENEWALS_PER_TAP;
+        if (!isScheduled) {
+            environment.schedule(RENEWAL_INTERVAL, this::renewAdvice);
+        }
+    }
+
+    private void renewAdvice() {
+        if (throttle.isAdviceOlderThan(RENEWAL_INTERVAL.dividedBy(2)) && !router.areAllDown()) {
             client.fetchAdvice(router.selectGateway(lastPartitionKey, 0), throttle);
         }
-        return isAdmitted;
+        if (--remainingRenewalCount > 0) {
+            environment.schedule(RENEWAL_INTERVAL, this::renewAdvice);
+        }
     }
 
     /**
@@ -134,7 +158,14 @@ public final class PaymentDispatcher {
 
     private void finishAtDeadline(Dispatch dispatch) {
         if (dispatch.deadlineMillis - dispatch.startMillis > minHedgeDelayMillis) {
+            // One probe of each is cheaper than finding out with further taps.
+            if (dispatch.unansweredCount > 1) {
+                router.listKeptLinks().forEach(link -> link.recordSilence(dispatch.startMillis));
+            }
             recordSilence(dispatch, dispatch.gateways.size());
+        }
+        if (dispatch.request.credential() != null) {
+            throttle.recordOverload();
         }
         dispatch.finish(dispatch.request.credential() == null ? PaymentOutcome.PENDING : PaymentOutcome.TIMED_OUT);
     }
@@ -217,7 +248,7 @@ public final class PaymentDispatcher {
             boolean isLate = nowMillis >= dispatch.deadlineMillis;
             if (isUnavailable) {
                 link.recordUnavailable();
-            } else if (!isLate) {
+            } else if (nowMillis < dispatch.deadlineMillis + LATE_REPLY_MILLIS) {
                 link.recordAnswer();
                 // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times
                 // out.

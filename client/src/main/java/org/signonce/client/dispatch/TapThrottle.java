@@ -1,5 +1,6 @@
 package org.signonce.client.dispatch;
 
+import java.time.Duration;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -10,10 +11,11 @@ import org.signonce.runtime.Environment;
  * met the overload, so a merchant within its fair share refuses nothing. It lapses unless a reply renews it.
  */
 public final class TapThrottle implements GatewayClient.AdviceFollower {
+
     private final Environment environment;
     private int admitPercent = AdvisedOutcomes.ADMIT_ALL;
     private long adviceExpiryMillis = Long.MIN_VALUE;
-    private long renewalMillis = Long.MAX_VALUE;
+
     private long overloadedUntilMillis = Long.MIN_VALUE;
 
     public TapThrottle(Environment environment) {
@@ -31,11 +33,11 @@ public final class TapThrottle implements GatewayClient.AdviceFollower {
         return environment.getMonotonicMillis() < overloadedUntilMillis;
     }
 
-    /** Returns true once, when the advice is half expired. Asking costs less than a tap that fails after the expiry. */
-    boolean tryBeginRenewal() {
-        boolean isDue = environment.getMonotonicMillis() >= renewalMillis;
-        renewalMillis = isDue ? Long.MAX_VALUE : renewalMillis;
-        return isDue;
+    /** Returns whether taps are being refused on advice that is older than {@code age}. */
+    boolean isAdviceOlderThan(Duration age) {
+        return getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL
+                && environment.getMonotonicMillis()
+                        > adviceExpiryMillis - AdvisedOutcomes.VALIDITY_MILLIS + age.toMillis();
     }
 
     /** Notes an outcome that {@link PaymentOutcome#indicatesOverload indicates an overload}. */
@@ -52,7 +54,7 @@ public final class TapThrottle implements GatewayClient.AdviceFollower {
     @Override
     public void recordAdvice(int advisedPercent) {
         admitPercent = advisedPercent;
-        renewalMillis = environment.getMonotonicMillis() + AdvisedOutcomes.VALIDITY_MILLIS / 2;
+
         adviceExpiryMillis = environment.getMonotonicMillis() + AdvisedOutcomes.VALIDITY_MILLIS;
         if (advisedPercent < AdvisedOutcomes.ADMIT_ALL) {
             recordOverload();

@@ -23,6 +23,7 @@ import org.signonce.runtime.rpc.Endpoint;
  * backoff, which no new reversal resets, keeps thousands of terminals from holding a recovering network down.
  */
 final class ReversalQueue {
+    private static final int FIRST_ROUND_SIZE = 16;
     private static final Duration FIRST_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_DELAY = Duration.ofSeconds(2);
     /** Later reversals drop their lock proofs, which are most of their memory. The gateway fetches them again. */
@@ -53,7 +54,11 @@ final class ReversalQueue {
     private final List<Endpoint> failedGateways = new ArrayList<>();
 
     private int inFlightCount;
-    private boolean wasRoundRefused;
+    private int receiptCount;
+
+    /** Twice the receipts of the last round, so that a gateway decodes little that it must refuse. */
+    private int maxRoundSize = FIRST_ROUND_SIZE;
+
     private boolean isRoundPending;
 
     ReversalQueue(
@@ -75,7 +80,7 @@ final class ReversalQueue {
                 : new ReversalRequest(request.credential(), request.signedSpend(), List.of());
         var encoded = new EncodedReversal(intentId, queued.encode());
         // After a refused round only the first one is sent, and a new one must not wait for those that keep failing.
-        if (wasRoundRefused) {
+        if (maxRoundSize < FIRST_ROUND_SIZE) {
             queue.addFirst(encoded);
         } else {
             queue.addLast(encoded);
@@ -92,16 +97,15 @@ final class ReversalQueue {
 
     private void sendRound() {
         List<Reversal> batch = new ArrayList<>();
-        // After a round without a receipt, one reversal tests whether the rest are worth sending.
-        int maxSize = wasRoundRefused ? 1 : GatewayMethods.MAX_BATCH_SIZE;
-        while (batch.size() < maxSize && !queue.isEmpty()) {
+
+        while (batch.size() < maxRoundSize && !queue.isEmpty()) {
             EncodedReversal encoded = queue.removeFirst();
             batch.add(new Reversal(
                     encoded.intentId(),
                     new ByteReader(networkId, encoded.request()).readFully(ReversalRequest::readFrom)));
         }
         inFlightCount = batch.size();
-        wasRoundRefused = true;
+        receiptCount = 0;
         Endpoint gateway =
                 selectGateway(batch.getFirst().request().signedSpend().spend().partitionKey());
         client.reverseTaps(
@@ -128,7 +132,7 @@ final class ReversalQueue {
         if (outcome.isReversed()
                 || (refusal != null && !refusal.isRetryable() && refusal != RefusalCode.UNAUTHENTICATED)) {
 
-            wasRoundRefused = false;
+            receiptCount++;
             onFinished.accept(reversal, outcome);
         } else {
 
@@ -145,13 +149,16 @@ final class ReversalQueue {
     }
 
     private void finishRound() {
-        if (!wasRoundRefused) {
+        boolean continuesAtOnce = receiptCount == maxRoundSize && !queue.isEmpty();
+        maxRoundSize =
+                Math.clamp(2L * receiptCount, queue.isEmpty() ? FIRST_ROUND_SIZE : 1, GatewayMethods.MAX_BATCH_SIZE);
+        if (receiptCount > 0) {
             backoff.reset();
         }
         if (queue.isEmpty()) {
             failedGateways.clear();
         }
-        if (!wasRoundRefused && queue.size() >= GatewayMethods.MAX_BATCH_SIZE) {
+        if (continuesAtOnce) {
             sendRound();
         } else {
             isRoundPending = false;

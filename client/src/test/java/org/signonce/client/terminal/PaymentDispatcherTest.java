@@ -94,7 +94,8 @@ class PaymentDispatcherTest {
             fixture.runMillis(600);
         }
 
-        fixture.runMillis(AdvisedOutcomes.VALIDITY_MILLIS);
+        // Without further taps the renewals end too.
+        fixture.runMillis(2 * AdvisedOutcomes.VALIDITY_MILLIS);
         assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
     }
 

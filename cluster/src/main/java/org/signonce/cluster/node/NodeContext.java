@@ -46,7 +46,7 @@ import org.signonce.watchtower.WatchtowerNode;
 public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory directory, TlsIdentity identity) {
     /** More threads cost more wake-ups than they add capacity. See journal/io-threads.md. */
     private static final int GATEWAY_IO_THREADS =
-            Integer.getInteger("io", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3));
+            Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3);
 
     public static NodeContext load(Path configFile) {
         return load(configFile, Map.of());

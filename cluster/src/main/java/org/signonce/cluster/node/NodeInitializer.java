@@ -41,7 +41,7 @@ public final class NodeInitializer {
 
     private static final String IDENTITY_FILE = "identity.json";
     private static final int FORMAT_VERSION = 1;
-    private static final int DEFAULT_SHARDS_PER_COMMITTEE = 4;
+    private static final int DEFAULT_SHARDS_PER_COMMITTEE = 1;
 
     /** Written last, so it marks a complete initialization. */
     private record Identity(int formatVersion, NetworkId networkId, String organization, String name, Role role) {}

@@ -31,7 +31,7 @@ public final class WarmUp {
     private static final String DIRECTORY_NAME = "warm-up";
 
     /** Enough for the code of a payment, and most of that of a batch, to reach the optimizing compiler. */
-    private static final int PAYMENT_COUNT = Integer.getInteger("wp", 32_000);
+    private static final int PAYMENT_COUNT = 32_000;
 
     private static final long READY_POLL_INTERVAL_MILLIS = 50;
 

@@ -4,7 +4,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -21,14 +20,19 @@ import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -44,6 +48,7 @@ final class WarmUpTraffic {
     private static final int TIMEOUT_MILLIS = 2_000;
     private static final Duration TIMEOUT = Duration.ofMillis(TIMEOUT_MILLIS);
     private static final int PAYMENTS_PER_ROUND = 16;
+    private static final int ROUNDS_PER_LARGE_BATCH = 64;
 
     /** Each round has one tap over HTTP. Every so many rounds, a tap fails and is reversed, and a terminal reconnects. */
     private static final int ROUNDS_PER_FAILURE = 4;
@@ -57,9 +62,15 @@ final class WarmUpTraffic {
     private final SigningKey merchantKey;
     private final GatewayCredential terminal;
     private final Map<NodeSpec, Channel> httpChannels = new HashMap<>();
+    private final SslContext tlsContext;
     private int roundCount;
 
-    WarmUpTraffic(WarmUpNetwork network) {
+    WarmUpTraffic(WarmUpNetwork network) throws SSLException {
+        this.tlsContext = SslContextBuilder.forClient()
+                .trustManager(Pem.parseCertificate(Objects.requireNonNull(
+                        network.getDirectory().getCaCertificates().get(Deployment.ACQUIRER_ORGANIZATION))))
+                .endpointIdentificationAlgorithm(null)
+                .build();
         this.network = network;
         this.environment = network.createClientEnvironment();
         this.ledger = new LedgerClient(environment, network.getDirectory());
@@ -90,12 +101,13 @@ final class WarmUpTraffic {
 
     /** Asks the first operator for one batch of votes, and returns how many it gave. */
     int requestVotes() {
+        int paymentCount = ++roundCount % ROUNDS_PER_LARGE_BATCH == 0 ? VoteRequest.MAX_PAYMENTS : PAYMENTS_PER_ROUND;
         return environment.<Integer>await(callback -> {
-            var round = new Round(PAYMENTS_PER_ROUND, callback);
+            var round = new Round(paymentCount, callback);
             guarantors.requestVotes(
                     network.getDirectory().operators().getFirst().key(),
                     Stream.generate(() -> wallets.signPayment(terminal))
-                            .limit(PAYMENTS_PER_ROUND)
+                            .limit(paymentCount)
                             .toList(),
                     TIMEOUT,
                     outcomes -> outcomes.forEach(outcome -> round.countAnswer(outcome instanceof VoteOutcome.Voted)));
@@ -107,13 +119,25 @@ final class WarmUpTraffic {
         List<NodeSpec> nodes = network.getDeployment().listNodes(Role.GATEWAY);
         nodes.forEach(node -> httpChannels.computeIfAbsent(node, this::connectHttp));
         boolean hasFailure = ++roundCount % ROUNDS_PER_FAILURE == 0;
+        if (hasFailure) {
+            Channel channel = connectHttp(nodes.getFirst());
+            environment.runOnLoop(() -> postTap(channel, 1, "close"));
+        }
         return environment.<Integer>await(callback -> {
             var round = new Round(nodes.size() * PAYMENTS_PER_ROUND, callback);
             for (NodeSpec node : nodes) {
                 if (hasFailure) {
                     environment.getNetwork().closeIdleConnection(node.toEndpoint());
+                    environment
+                            .getNetwork()
+                            .call(
+                                    node.toEndpoint(),
+                                    GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE,
+                                    new AdvisedPayments(List.of(), AdvisedOutcomes.ADMIT_ALL),
+                                    TIMEOUT,
+                                    _ -> {});
                 }
-                postTap(Objects.requireNonNull(httpChannels.get(node)));
+                postTap(Objects.requireNonNull(httpChannels.get(node)), TIMEOUT_MILLIS, "keep-alive");
                 for (int index = 0; index < PAYMENTS_PER_ROUND; index++) {
                     submitTap(node.toEndpoint(), hasFailure && index == 0 ? 1 : TIMEOUT_MILLIS, round);
                 }
@@ -137,30 +161,22 @@ final class WarmUpTraffic {
 
     /** The end of the pipeline discards the responses. */
     private Channel connectHttp(NodeSpec gateway) {
-        try {
-            SslContext tlsContext = SslContextBuilder.forClient()
-                    .trustManager(Pem.parseCertificate(Objects.requireNonNull(
-                            network.getDirectory().getCaCertificates().get(gateway.organization()))))
-                    .endpointIdentificationAlgorithm(null)
-                    .build();
-            Channel channel = NettyChannels.createClientChannel();
-            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
-            environment.getEventLoopGroup().register(channel).syncUninterruptibly();
-            return channel.connect(new InetSocketAddress(gateway.host(), gateway.servicePort()))
-                    .syncUninterruptibly()
-                    .channel();
-        } catch (SSLException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        Channel channel = NettyChannels.createClientChannel();
+        channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+        environment.getEventLoopGroup().register(channel).syncUninterruptibly();
+        return channel.connect(new InetSocketAddress(gateway.host(), gateway.servicePort()))
+                .syncUninterruptibly()
+                .channel();
     }
 
-    private void postTap(Channel channel) {
+    private void postTap(Channel channel, int timeoutMillis, String connectionOption) {
         Payment payment = wallets.signPayment(terminal);
         String body = "{\"payment\":\"" + HexFormat.of().formatHex(payment.encode()) + "\",\"payment_id\":\""
                 + payment.spend().paymentId() + "\",\"amount\":"
-                + payment.spend().amount() + ",\"timeout_millis\":" + TIMEOUT_MILLIS + "}";
+                + payment.spend().amount() + ",\"timeout_millis\":" + timeoutMillis + "}";
         String request = "POST /v1/payments HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + terminal.toApiKey()
-                + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+                + "\r\nConnection: " + connectionOption + "\r\nContent-Type: application/json\r\nContent-Length: "
+                + body.length() + "\r\n\r\n" + body;
         if (channel.isWritable()) {
             var _ = channel.writeAndFlush(Unpooled.copiedBuffer(request, StandardCharsets.US_ASCII));
         }

@@ -64,6 +64,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private int reservedBytes;
     private long deadlineMillis;
 
+    /** The end of the last delay after a refusal. That delay must not pass for a queue. */
+    private long resumeNanos = Long.MIN_VALUE;
+
     private enum State {
         READING,
         RESPONDING,
@@ -150,7 +153,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Delays the next request, which bounds the rate of a terminal that retries without backoff. */
     void finishRefusedExchange() {
-        environment.schedule(DELAY_AFTER_REFUSAL, () -> finishExchange(/* keepsAlive= */ true));
+        environment.schedule(DELAY_AFTER_REFUSAL, () -> {
+            resumeNanos = environment.getMonotonicNanos();
+            finishExchange(/* keepsAlive= */ true);
+        });
     }
 
     void finishExchange(boolean keepsAlive) {
@@ -195,7 +201,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 appendContent(Objects.requireNonNull(partial), content);
             }
             if (message instanceof LastHttpContent) {
-                dispatchRequest(Objects.requireNonNull(partial), input.arrivalNanos());
+                dispatchRequest(Objects.requireNonNull(partial), Math.max(resumeNanos, input.arrivalNanos()));
             }
         } catch (ApiException exception) {
             rejectConnection(exception.getError());

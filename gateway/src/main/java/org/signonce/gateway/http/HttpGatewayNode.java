@@ -85,6 +85,7 @@ public final class HttpGatewayNode implements Node {
                 .addRoute(HttpMethod.GET, "/v1/payments/{id}", payments::prepareLookup)
                 .addRoute(HttpMethod.POST, "/v1/payments/{id}/refunds", payments::prepareRefund)
                 .addRoute(HttpMethod.POST, "/v1/reversals", payments::prepareReversal)
+                .addRoute(HttpMethod.POST, "/v1/reversal-batches", payments::prepareReversalBatch)
                 .addRoute(HttpMethod.GET, "/v1/settlement", accounts::prepareStatus)
                 .addRoute(HttpMethod.GET, "/v1/settlement/report", accounts::prepareReport)
                 .addRoute(

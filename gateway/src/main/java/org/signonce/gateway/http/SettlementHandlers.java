@@ -1,9 +1,13 @@
 package org.signonce.gateway.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Payment;
@@ -22,6 +26,7 @@ import org.signonce.protocol.crypto.NetworkId;
 final class SettlementHandlers {
     private static final Domain REFUND_ID_DOMAIN = new Domain("gateway/refund-id");
     private static final int MAX_REFUND_ID_LENGTH = 255;
+    private static final List<String> REVERSAL_FIELDS = List.of("payment", "payment_id");
 
     private final NetworkId networkId;
     private final SettlementService settlements;
@@ -45,19 +50,45 @@ final class SettlementHandlers {
 
     /** Takes the wallet's bytes instead of an ID, because a terminal must also reverse a payment that got no response. */
     Consumer<Exchange> prepareReversal(ApiRequest request) {
-        Parameters fields = request.parseBody(List.of("payment", "payment_id"));
+        NamedReversal reversal = parseReversal(request, request.parseBody(REVERSAL_FIELDS), /* awaitsFinality= */ true);
+        return exchange -> settlements.reverseTaps(
+                List.of(reversal),
+                outcomes -> sendOutcome(exchange, outcomes.getFirst(), outcome -> createView(reversal, outcome)));
+    }
+
+    /** Answers with the ledger's receipts and does not await finality, so a terminal clears a backlog in one round trip. */
+    Consumer<Exchange> prepareReversalBatch(ApiRequest request) {
+        JsonNode items =
+                request.parseBody(List.of("reversals")).getArray("reversals", SubmissionHandlers.MAX_BATCH_SIZE);
+        Object[] results = new Object[items.size()];
+        Map<Integer, NamedReversal> reversals = SubmissionHandlers.parseItems(
+                items,
+                results,
+                item -> parseReversal(request, new Parameters(item, REVERSAL_FIELDS), /* awaitsFinality= */ false));
+        return exchange -> settlements.reverseTaps(List.copyOf(reversals.values()), outcomes -> {
+            Iterator<SettlementOutcome> remaining = outcomes.iterator();
+            reversals.forEach((index, reversal) -> {
+                SettlementOutcome outcome = remaining.next();
+                ApiError error = findError(outcome);
+                results[index] = error == null ? Map.of("payment", createView(reversal, outcome)) : error.toJson();
+            });
+            exchange.sendJson(Map.of("results", results));
+        });
+    }
+
+    private NamedReversal parseReversal(ApiRequest request, Parameters fields, boolean awaitsFinality) {
         Payment payment = SubmissionHandlers.parsePayment(networkId, fields);
         if (!fields.hasField("payment_id")) {
             throw new ApiException(ApiError.PAYMENT_ID_REQUIRED);
         }
-        var reversal = new NamedReversal(
+        return new NamedReversal(
                 SubmissionHandlers.requireNamedTap(payment, fields),
                 new ReversalRequest(request.credential(), payment),
-                /* awaitsFinality= */ true);
-        return exchange -> settlements.reverseTaps(
-                List.of(reversal),
-                outcomes -> sendOutcome(
-                        exchange, outcomes.getFirst(), outcome -> PaymentView.ofStatus(payment.spend(), outcome)));
+                awaitsFinality);
+    }
+
+    private static PaymentView createView(NamedReversal reversal, SettlementOutcome outcome) {
+        return PaymentView.ofStatus(reversal.request().signedSpend().spend(), outcome);
     }
 
     Consumer<Exchange> prepareRefund(ApiRequest request) {
@@ -90,18 +121,24 @@ final class SettlementHandlers {
                                 outcome.owedAmount())));
     }
 
-    /** A payment of another merchant or terminal gets the same answer as one that does not exist. */
     private static void sendOutcome(
             Exchange exchange, SettlementOutcome outcome, Function<SettlementOutcome, Object> view) {
+        ApiError error = findError(outcome);
+        if (error == null) {
+            exchange.sendJson(view.apply(outcome));
+        } else {
+            exchange.sendError(error);
+        }
+    }
+
+    /** A payment of another merchant or terminal gets the same answer as one that does not exist. */
+    private static @Nullable ApiError findError(SettlementOutcome outcome) {
         RefusalCode refusal = outcome.refusal();
         if (refusal == RefusalCode.WRONG_PAYEE
                 || refusal == RefusalCode.WRONG_PAYMENT_ID
                 || outcome.state() == SettlementOutcome.State.UNKNOWN) {
-            exchange.sendError(ApiError.PAYMENT_NOT_FOUND);
-        } else if (refusal != null) {
-            exchange.sendError(ApiError.ofRefusal(refusal));
-        } else {
-            exchange.sendJson(view.apply(outcome));
+            return ApiError.PAYMENT_NOT_FOUND;
         }
+        return refusal == null ? null : ApiError.ofRefusal(refusal);
     }
 }

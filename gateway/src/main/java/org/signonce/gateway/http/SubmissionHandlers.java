@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.protocol.Committee;
@@ -23,7 +24,7 @@ import org.signonce.protocol.crypto.NetworkId;
 
 /** Submits payments, singly or in batches. */
 final class SubmissionHandlers {
-    private static final int MAX_BATCH_SIZE = 256;
+    static final int MAX_BATCH_SIZE = 256;
     private static final int DEFAULT_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_TIMEOUT_MILLIS = 10_000;
     private static final List<String> FIELDS =
@@ -64,6 +65,19 @@ final class SubmissionHandlers {
         return paymentId;
     }
 
+    /** Returns the valid items of a batch by index, and stores the error of each other one in {@code results}. */
+    static <T> Map<Integer, T> parseItems(JsonNode items, Object[] results, Function<JsonNode, T> parser) {
+        Map<Integer, T> parsed = new LinkedHashMap<>();
+        for (int index = 0; index < results.length; index++) {
+            try {
+                parsed.put(index, parser.apply(items.get(index)));
+            } catch (ApiException exception) {
+                results[index] = exception.getError().toJson();
+            }
+        }
+        return parsed;
+    }
+
     Consumer<Exchange> preparePayment(ApiRequest request) {
         int followedPercent = parseFollowedPercent(request);
         PaymentRequest payment = parseSubmission(request.credential(), request.parseBody(FIELDS));
@@ -80,14 +94,8 @@ final class SubmissionHandlers {
         int followedPercent = parseFollowedPercent(request);
         JsonNode items = request.parseBody(List.of("payments")).getArray("payments", MAX_BATCH_SIZE);
         Object[] results = new Object[items.size()];
-        Map<Integer, PaymentRequest> undecided = new LinkedHashMap<>();
-        for (int index = 0; index < results.length; index++) {
-            try {
-                undecided.put(index, parseSubmission(request.credential(), new Parameters(items.get(index), FIELDS)));
-            } catch (ApiException exception) {
-                results[index] = exception.getError().toJson();
-            }
-        }
+        Map<Integer, PaymentRequest> undecided =
+                parseItems(items, results, item -> parseSubmission(request.credential(), new Parameters(item, FIELDS)));
         return exchange -> {
             Runnable respondIfDecided = () -> {
                 if (undecided.isEmpty()) {

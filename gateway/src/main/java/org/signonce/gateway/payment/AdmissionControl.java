@@ -17,7 +17,17 @@ import org.signonce.runtime.metrics.Metrics;
  * passes them through the {@link PaymentQueue} of their committee, and advises terminals how much to send.
  */
 public final class AdmissionControl {
-    private static final long REFUSAL_MEMORY_MILLIS = 300;
+    /** The share of its timeout that a request may spend in this machine's sockets and task queues. */
+    private static final double MAX_WAIT_SHARE = 0.5;
+
+    /** The same just after a refusal, so that a standing queue leaves a payment most of its time. */
+    private static final double OVERLOADED_WAIT_SHARE = 0.17;
+
+    /** Other work yields once the mean of that wait exceeds this share of the deadline, before any payment fails. */
+    private static final double CONGESTED_WAIT_SHARE = 0.05;
+
+    private static final double WAIT_GAIN = 0.1;
+    private static final long MEMORY_MILLIS = 100;
     private static final int MAX_SUSPECT_PAYMENTS = 32;
 
     private final Environment environment;
@@ -26,6 +36,8 @@ public final class AdmissionControl {
     private final SuspectClients suspects = new SuspectClients();
     private final ClientLimiter suspectPayments = new ClientLimiter();
     private final ClientLimiter otherPayments = new ClientLimiter();
+    private double meanWaitMillis;
+    private long queuedUntilMillis = Long.MIN_VALUE;
     private long refusingUntilMillis = Long.MIN_VALUE;
 
     /**
@@ -51,13 +63,9 @@ public final class AdmissionControl {
 
     /** Returns whether payments are short of capacity, so that other work should yield. */
     public boolean isCongested() {
-        return loadsByCommittee.values().stream().anyMatch(load -> load.queue.isLimiting())
+        return environment.getMonotonicMillis() < queuedUntilMillis
+                || loadsByCommittee.values().stream().anyMatch(load -> load.queue.isLimiting())
                 || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
-    }
-
-    /** Returns whether the congestion is such that payments are refused, and not only slow. */
-    public boolean isRefusing() {
-        return environment.getMonotonicMillis() < refusingUntilMillis && isCongested();
     }
 
     public int getInFlightCount() {
@@ -80,14 +88,18 @@ public final class AdmissionControl {
     }
 
     /**
-     * Reserves capacity until {@link #release}, or returns null. A request that has spent half of its timeout in this
-     * machine's sockets and task queues is refused, which drains those queues.
-     */
+     * Reserves capacity until {@link #release}, or returns null. */
     @Nullable
     Permit tryAdmit(PaymentRequest request, PaymentOrigin origin, long nowMillis) {
         Permit permit = new Permit(request, origin, nowMillis, suspects.contains(request, origin.connectionId()));
         long waitMillis = nowMillis - origin.getArrivalMillis();
-        boolean isAdmitted = 2 * waitMillis <= request.timeoutMillis()
+        meanWaitMillis += WAIT_GAIN * (waitMillis - meanWaitMillis);
+        if (meanWaitMillis > CONGESTED_WAIT_SHARE * config.deadlineMillis()) {
+            queuedUntilMillis = nowMillis + MEMORY_MILLIS;
+        }
+        boolean isAdmitted = waitMillis
+                        <= (nowMillis < refusingUntilMillis ? OVERLOADED_WAIT_SHARE : MAX_WAIT_SHARE)
+                                * request.timeoutMillis()
                 && (permit.isSuspect
                         ? suspectPayments.tryAcquire(permit, MAX_SUSPECT_PAYMENTS)
                         : otherPayments.tryAcquire(permit, config.maxPaymentsInFlight()));
@@ -113,8 +125,12 @@ public final class AdmissionControl {
     /** Notes the outcome that the caller gets. */
     void recordOutcome(Permit permit, PaymentOutcome outcome, long nowMillis) {
         PaymentRequest request = permit.request;
+        // A late retry or hedge fails for its own lack of time, which says nothing about the capacity.
+        if (!outcome.isAccepted() && 2 * request.timeoutMillis() < config.deadlineMillis()) {
+            return;
+        }
         if (outcome.refusal() == RefusalCode.OVERLOADED) {
-            refusingUntilMillis = nowMillis + REFUSAL_MEMORY_MILLIS;
+            refusingUntilMillis = nowMillis + MEMORY_MILLIS;
         }
         GatewayCredential credential = request.credential();
         CommitteeLoad load = loadsByCommittee.get(request.payment().spend().committeeId());

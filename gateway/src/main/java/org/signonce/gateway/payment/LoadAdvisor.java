@@ -17,13 +17,16 @@ final class LoadAdvisor {
     private static final long PERIOD_MILLIS = 200;
 
     /** The part of the error that one period corrects. */
-    private static final double GAIN = 0.5;
+    private static final double GAIN = 0.7;
 
     /** The offered load at which the share settles, relative to the accepted load. The excess keeps the window full. */
     private static final double TARGET_EXCESS = 1.02;
 
-    /** While nothing fails, the load may grow to this multiple of the highest recent throughput. */
-    private static final double RECOVERY_EXCESS = 1.1;
+    /** After n periods without failures the load may exceed the highest recent throughput by n * n times this. */
+    private static final double RECOVERY_STEP = 0.015;
+
+    /** After a gap, as from a pause of this process, the backlog in the sockets causes failures for about this long. */
+    private static final long RESUMPTION_MILLIS = 800;
 
     /** The highest recent throughput halves in 28 s, so it outlasts a short outage. */
     private static final double PEAK_DECAY = 0.995;
@@ -33,7 +36,7 @@ final class LoadAdvisor {
     /** Counted as successes in each period, so that a few failures at a low rate change nothing. */
     private static final int PRIOR_SUCCESSES = 20;
 
-    private static final double NEGLIGIBLE_FAILURE_RATIO = 0.01;
+    private static final double NEGLIGIBLE_FAILURE_RATIO = 0.02;
     private static final double MIN_SHARE = 0.05;
 
     /** A terminal counts once per period, so that one which floods or lies cannot throttle the others. */
@@ -45,6 +48,9 @@ final class LoadAdvisor {
     private int acceptedCount;
     private double meanAcceptedCount;
     private double peakAcceptedCount;
+    private int cleanPeriodCount;
+
+    private long resumptionEndMillis = Long.MIN_VALUE;
     private double share = 1;
 
     LoadAdvisor(long nowMillis) {
@@ -56,6 +62,7 @@ final class LoadAdvisor {
         if (nowMillis - periodStartMillis >= PERIOD_MILLIS) {
             finishPeriod(nowMillis);
         }
+
         acceptedCount += outcome.isAccepted() ? 1 : 0;
         if (countedTerminals.add(terminalFingerprint)) {
             failedTerminalCount += outcome.indicatesOverload() ? 1 : 0;
@@ -78,21 +85,29 @@ final class LoadAdvisor {
     private void finishPeriod(long nowMillis) {
         meanAcceptedCount += THROUGHPUT_GAIN * (acceptedCount - meanAcceptedCount);
         peakAcceptedCount = Math.max(meanAcceptedCount, peakAcceptedCount * PEAK_DECAY);
-        share = isActive(nowMillis) && !countedTerminals.isEmpty()
+        if (!isActive(nowMillis)) {
+            resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
+        }
+        share = nowMillis >= resumptionEndMillis && !countedTerminals.isEmpty()
                 ? Math.clamp(share * Math.pow(computeTargetShare() / share, GAIN), MIN_SHARE, 1)
                 : 1;
         periodStartMillis = nowMillis;
         countedTerminals.clear();
         failedTerminalCount = 0;
         inverseShareSum = 0;
+
         acceptedCount = 0;
     }
 
     private double computeTargetShare() {
         double failureRatio = (double) failedTerminalCount / (countedTerminals.size() + PRIOR_SUCCESSES);
-        double correction = failureRatio < NEGLIGIBLE_FAILURE_RATIO
-                ? RECOVERY_EXCESS * Math.max(1, (peakAcceptedCount + PRIOR_SUCCESSES) / (acceptedCount + 1))
+        cleanPeriodCount = failureRatio < NEGLIGIBLE_FAILURE_RATIO ? cleanPeriodCount + 1 : 0;
+
+        double correction = cleanPeriodCount > 0
+                ? (1 + RECOVERY_STEP * cleanPeriodCount * cleanPeriodCount)
+                        * Math.max(1, (peakAcceptedCount + PRIOR_SUCCESSES) / (acceptedCount + 1))
                 : TARGET_EXCESS * (1 - failureRatio);
-        return correction * countedTerminals.size() / inverseShareSum;
+        double targetShare = correction * countedTerminals.size() / inverseShareSum;
+        return cleanPeriodCount > 0 ? Math.max(share, targetShare) : targetShare;
     }
 }

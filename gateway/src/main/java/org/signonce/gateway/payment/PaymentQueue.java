@@ -91,10 +91,9 @@ final class PaymentQueue {
         scheduleBatches();
     }
 
-    /** Returns whether the committee is short of capacity. */
+    /** Returns whether payments have recently waited for the window. */
     boolean isLimiting() {
-        long nowMillis = environment.getMonotonicMillis();
-        return window.isLimiting(nowMillis, computeOldestAgeMillis(nowMillis));
+        return window.isLimiting(environment.getMonotonicMillis(), 0);
     }
 
     private void scheduleBatches() {

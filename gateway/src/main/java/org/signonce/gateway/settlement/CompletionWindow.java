@@ -11,15 +11,12 @@ import org.signonce.runtime.Environment;
  */
 final class CompletionWindow {
     private static final int MIN_SPENDS = 8;
-    private static final int MAX_SPENDS = 4_096;
-    /** While payments are refused for overload, one spend is in flight for this many payments. */
-    private static final int PAYMENTS_PER_SPEND = 32;
+    private static final int MAX_SPENDS = 384;
 
     private static final long MAX_QUEUEING_MILLIS = 50;
     /** The lowest latency is taken over the current and the previous period of this length. */
     private static final long BASE_PERIOD_MILLIS = 2_000;
-    /** While payments are slow, each period begins with such a share, so that the lowest latency excludes this queue. */
-    private static final long BASE_MEASUREMENT_MILLIS = 600;
+
     /** A round that waits for silent operators uses no capacity, so it leaves the window after this time. */
     private static final Duration MAX_SLOT_TIME = Duration.ofMillis(250);
 
@@ -38,13 +35,12 @@ final class CompletionWindow {
 
     /** Returns how many more spends may start now; negative if too many have. */
     int getFreeCount() {
-        int share = Math.max(1, admission.getInFlightCount() / PAYMENTS_PER_SPEND);
-        if (admission.isRefusing()) {
-            limit = Math.max(MIN_SPENDS, Math.min(limit, share));
+        int share = Math.max(1, admission.getInFlightCount() / ReversalLimits.PAYMENTS_PER_REVERSAL);
+        if (!admission.isCongested()) {
+            return limit - inFlightCount;
         }
-        boolean isMeasuringBase = admission.isCongested()
-                && Math.floorMod(environment.getMonotonicMillis(), BASE_PERIOD_MILLIS) < BASE_MEASUREMENT_MILLIS;
-        return (admission.isRefusing() || isMeasuringBase ? Math.min(limit, share) : limit) - inFlightCount;
+        limit = Math.max(MIN_SPENDS, Math.min(limit, 2 * share));
+        return Math.min(limit, share) - inFlightCount;
     }
 
     Slot acquireSlot(int spendCount) {

@@ -8,7 +8,7 @@ final class ReversalLimits {
     /** Requests without an answer. Each holds a decoded payment of about 3 KB. */
     static final int MAX_OPEN_REQUESTS = 1 << 14;
 
-    /** A request gets a retryable answer after this time. A full queue takes less to reach one ledger partition. */
+    /** A request gets a retryable answer after this time.  */
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
     /** Reversals in memory, at about 400 bytes each. */
@@ -17,8 +17,13 @@ final class ReversalLimits {
     /** Spends in one ledger call and in one round of votes. */
     static final int BATCH_SIZE = LedgerMethods.MAX_PROVEN_SPENDS;
 
-    /** The time between two batches of a ledger partition. Signing 10,000 reversals a second takes less than one core. */
-    static final Duration BATCH_INTERVAL = Duration.ofMillis(25);
+    /** The time between two batches of a ledger partition. It bounds what a backlog takes from payments. */
+    static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
+
+    /** The batch size halves while payments are short of capacity, down to one reversal for this many of them. */
+    static final int PAYMENTS_PER_REVERSAL = 32;
+
+    static final int MIN_BATCH_SIZE = 4;
 
     /** Anyone can void spends to an account of their own, so a caller without a credential is refused behind this many. */
     static final int MAX_ANONYMOUS_BACKLOG = BATCH_SIZE / 2;

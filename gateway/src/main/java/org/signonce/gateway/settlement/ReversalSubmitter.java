@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
@@ -181,6 +182,7 @@ final class ReversalSubmitter {
     private final class PartitionQueue {
         private final SequencedSet<Reversal> reversals = new LinkedHashSet<>();
         private long nextBatchMillis = environment.getMonotonicMillis();
+        private int maxBatchSize = ReversalLimits.BATCH_SIZE;
         private int batchCount;
         private boolean isScheduled;
 
@@ -194,7 +196,16 @@ final class ReversalSubmitter {
 
         private void startBatch() {
             List<Item> items = new ArrayList<>();
-            while (items.size() < ReversalLimits.BATCH_SIZE && !reversals.isEmpty()) {
+            AdmissionControl admission = dependencies.admission();
+            maxBatchSize = Math.clamp(
+                    admission.isCongested()
+                            ? Math.max(
+                                    maxBatchSize / 2,
+                                    admission.getInFlightCount() / ReversalLimits.PAYMENTS_PER_REVERSAL)
+                            : maxBatchSize + maxBatchSize / 4,
+                    ReversalLimits.MIN_BATCH_SIZE,
+                    ReversalLimits.BATCH_SIZE);
+            while (items.size() < maxBatchSize && !reversals.isEmpty()) {
                 items.add(new Item(reversals.removeFirst()));
                 items.getLast().reversal.transitionToSubmitting();
             }

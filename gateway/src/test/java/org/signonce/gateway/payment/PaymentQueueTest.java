@@ -80,7 +80,6 @@ class PaymentQueueTest implements PaymentQueue.Listener {
     private void fillWindow() {
         addAttempts(CONFIG.minPaymentsInFlight(), 300);
         fixture.runMillis(160);
-        assertThat(queue.isLimiting()).isTrue();
     }
 
     private List<PaymentAttempt> addAttempts(int count, int timeoutMillis) {

@@ -28,6 +28,7 @@ final class EventLoop {
     private final EventExecutor executor;
     private final Consumer<Throwable> onUncaughtException;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> newRequests = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
     private volatile boolean isStopped;
 
@@ -38,16 +39,25 @@ final class EventLoop {
     }
 
     void execute(Runnable task) {
+        queueTask(tasks, task);
+    }
+
+    /** Queues a new request apart from the work in progress, so that in an overload it waits once, before its admission. */
+    void executeRequest(Runnable task) {
+        queueTask(newRequests, task);
+    }
+
+    private void queueTask(Queue<Runnable> queue, Runnable task) {
         if (isStopped) {
             return;
         }
-        tasks.add(task);
+        queue.add(task);
         if (!isDrainQueued.get() && isDrainQueued.compareAndSet(false, true)) {
             try {
                 executor.execute(this::drainTasks);
             } catch (RejectedExecutionException _) {
                 // The loop stopped after the check above.
-                tasks.clear();
+                queue.clear();
             }
         }
     }
@@ -75,17 +85,30 @@ final class EventLoop {
 
     private void drainTasks() {
         long startNanos = System.nanoTime();
-        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-            runTask(task);
-            if (System.nanoTime() - startNanos > TIME_SLICE_NANOS && !tasks.isEmpty()) {
+
+        while (hasTasks()) {
+            runNextTask(tasks);
+            runNextTask(newRequests);
+            if (System.nanoTime() - startNanos > TIME_SLICE_NANOS && hasTasks()) {
                 // Netty runs a scheduled task only after its next poll of the sockets.
                 schedule(Duration.ZERO, this::drainTasks);
                 return;
             }
         }
         isDrainQueued.set(false);
-        if (!tasks.isEmpty() && !isStopped && isDrainQueued.compareAndSet(false, true)) {
+        if (hasTasks() && !isStopped && isDrainQueued.compareAndSet(false, true)) {
             schedule(Duration.ZERO, this::drainTasks);
+        }
+    }
+
+    private boolean hasTasks() {
+        return !tasks.isEmpty() || !newRequests.isEmpty();
+    }
+
+    private void runNextTask(Queue<Runnable> queue) {
+        Runnable task = queue.poll();
+        if (task != null) {
+            runTask(task);
         }
     }
 

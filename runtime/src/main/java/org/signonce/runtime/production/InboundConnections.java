@@ -33,6 +33,7 @@ public final class InboundConnections {
     /** An evicted connection keeps its descriptor until its thread closes it. */
     private static final int MAX_CLOSING_CONNECTIONS = 32;
 
+    private final EventLoopGroup acceptThread;
     private final EventLoopGroup ioThreads;
     private final int maxCount;
     private final SequencedMap<Channel, Boolean> evictableChannels =
@@ -41,7 +42,9 @@ public final class InboundConnections {
     private final InputRecorder inputRecorder = new InputRecorder();
     private int openCount;
 
-    InboundConnections(EventLoopGroup ioThreads, int maxCount) {
+    /** {@code acceptThread} must not do handshakes in bulk, or the kernel's accept queue overflows when all clients reconnect. */
+    InboundConnections(EventLoopGroup acceptThread, EventLoopGroup ioThreads, int maxCount) {
+        this.acceptThread = acceptThread;
         this.ioThreads = ioThreads;
         this.maxCount = maxCount;
     }
@@ -57,7 +60,7 @@ public final class InboundConnections {
     /** Listens on {@code address} and passes each accepted connection to {@code acceptor}, on that connection's thread. */
     public ChannelFuture bindServer(InetSocketAddress address, Consumer<Channel> acceptor) {
         return new ServerBootstrap()
-                .group(ioThreads)
+                .group(acceptThread, ioThreads)
                 .channelFactory(NettyChannels::createServerChannel)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)

@@ -15,7 +15,7 @@ final class PacedIoHandler implements IoHandler {
     static final IoHandlerFactory FACTORY = executor ->
             new PacedIoHandler(NettyChannels.createIoHandlerFactory().newHandler(executor));
 
-    private static final long POLL_INTERVAL_NANOS = Long.getLong("pace", 2_000_000);
+    private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
     private final IoHandler delegate;
     private long lastPollNanos = System.nanoTime();

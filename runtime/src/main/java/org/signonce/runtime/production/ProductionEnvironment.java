@@ -84,7 +84,8 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
                 ? eventLoop.getGroup()
                 : new MultiThreadIoEventLoopGroup(
                         builder.ioThreadCount, new DefaultThreadFactory(name + "-io", true), PacedIoHandler.FACTORY);
-        this.inboundConnections = new InboundConnections(ioThreads, builder.maxInboundConnections);
+        this.inboundConnections =
+                new InboundConnections(eventLoop.getGroup(), ioThreads, builder.maxInboundConnections);
         this.workers =
                 new ForkJoinPool(builder.workerCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
         this.diskThreads = Executors.newCachedThreadPool(

@@ -138,6 +138,8 @@ final class ServerConnection extends FramedConnection {
                     server.getNetwork().decodeRequest(current.caller(), header.methodId(), body, replyChannel);
             if (eventLoop.isCurrentThread()) {
                 handler.run();
+            } else if (current.caller().isAnonymous()) {
+                eventLoop.executeRequest(handler);
             } else {
                 eventLoop.execute(handler);
             }

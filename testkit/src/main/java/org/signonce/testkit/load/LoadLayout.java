@@ -32,8 +32,11 @@ record LoadLayout(int processCount, int threadsPerProcess) {
                             .formatted(processCount, MIN_WALLETS_PER_THREAD, fileDescriptorLimit));
         }
         double ratePerThread = areSeparate ? MAX_RATE_PER_SEPARATE_THREAD : MAX_RATE_PER_SHARED_THREAD;
+        // A single worker usually shares its machine with the cluster.
         int neededCount = Math.clamp(
-                (long) Math.ceil(traffic.findMaxRatePerSecond() / worker.count() / ratePerThread), 1, coreCount);
+                (long) Math.ceil(traffic.findMaxRatePerSecond() / worker.count() / ratePerThread),
+                1,
+                Math.ceilDiv(coreCount, worker.count() > 1 ? 1 : 2));
         int threadCount = traffic.loadThreads() > 0 ? traffic.loadThreads() : neededCount;
         return new LoadLayout(
                 processCount, Math.min(Math.ceilDiv(threadCount, processCount), maxThreadCount / processCount));

@@ -1,9 +1,13 @@
 package org.signonce.testkit.load;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.signonce.cluster.Role;
+import org.signonce.cluster.process.WarmUp;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SignatureSupport;
@@ -17,6 +21,10 @@ import org.signonce.testkit.workload.TrafficSpec;
 /** The load threads of this process, with their wallets and terminals. */
 final class LocalTraffic implements TrafficSource {
     private static final long DRAIN_POLL_INTERVAL_MILLIS = 100;
+
+    private static final int MIN_RATE_FOR_WARM_UP = 2_000;
+    private static final int WARM_UP_PAYMENTS = 32_000;
+    private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(30);
 
     private record RunningThread(ProductionEnvironment environment, LoadThread thread) {}
 
@@ -38,6 +46,9 @@ final class LocalTraffic implements TrafficSource {
         var keys = new WalletKeys(networkId, Hash.createRandom(new SecureRandom()), context.getKeyRange(), walletCount);
         this.funding = new WalletFunding(context, keys);
         SignatureSupport.warmUp();
+        if (traffic.warmupSeconds() == 0 && traffic.findMaxRatePerSecond() >= MIN_RATE_FOR_WARM_UP) {
+            warmUpGenerator();
+        }
         FundedLocks locks = funding.fundAllWallets();
         List<int[]> walletGroups = traffic.terminals().areSeparate()
                 ? keys.divideEvenly(layout.threadsPerProcess())
@@ -108,5 +119,18 @@ final class LocalTraffic implements TrafficSource {
                 wallets,
                 worker.findFirstIndex(traffic.terminals().count()) + thread.findFirstIndex(workerTerminalCount),
                 thread.divideCount(workerTerminalCount));
+    }
+
+    /** A cold generator would fail its own taps. It compiles its code on a private network, and sends the cluster nothing. */
+    private void warmUpGenerator() throws InterruptedException {
+        try {
+            WarmUp.runPayments(
+                    Role.GATEWAY,
+                    context.resolveScratchDirectory("warm-up"),
+                    WARM_UP_PAYMENTS,
+                    System.nanoTime() + WARM_UP_TIMEOUT.toNanos());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 }

@@ -37,6 +37,7 @@ final class HttpTerminal implements SeparateTerminal {
     private static final Duration MAX_BACKOFF = Duration.ofSeconds(5);
     private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(1);
     private static final Duration REVERSAL_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_REVERSAL_BATCH_SIZE = 64;
     private static final long MAX_TIMEOUT_MILLIS = 10_000;
     private static final Map<String, RefusalCode> REFUSALS_BY_NAME =
             Arrays.stream(RefusalCode.values()).collect(Collectors.toMap(RefusalCode::getExternalName, code -> code));
@@ -129,22 +130,49 @@ final class HttpTerminal implements SeparateTerminal {
         environment.execute(() -> callback.accept(HttpLink.Response.NONE));
     }
 
-    /** Reversals go one at a time, oldest first. */
+    /** One request at a time carries the oldest reversals. */
     private void sendReversal() {
-        Submission submission = reversals.element();
-        post("/v1/reversals", submission.formatBody(""), REVERSAL_TIMEOUT, response -> {
-            if (!isReversalDone(response)) {
-                environment.schedule(getRetryDelay(reversalBackoff, response), this::sendReversal);
-                return;
+        List<Submission> batch =
+                reversals.stream().limit(MAX_REVERSAL_BATCH_SIZE).toList();
+        String items =
+                batch.stream().map(submission -> submission.formatBody("")).collect(Collectors.joining(","));
+        boolean isSingle = batch.size() == 1;
+        post(
+                isSingle ? "/v1/reversals" : "/v1/reversal-batches",
+                isSingle ? items : "{\"reversals\":[" + items + "]}",
+                REVERSAL_TIMEOUT,
+                response -> {
+                    int pendingCount = reversals.size();
+                    if (isSingle && isReversalDone(response)) {
+                        finishReversal(batch.getFirst(), response.status() == 200);
+                    } else if (!isSingle && response.status() == 200) {
+                        finishReversals(
+                                batch,
+                                Json.parse("the gateway's response", response.body(), JsonNode.class)
+                                        .path("results"));
+                    }
+                    if (reversals.size() == pendingCount) {
+                        environment.schedule(getRetryDelay(reversalBackoff, response), this::sendReversal);
+                    } else if (!reversals.isEmpty()) {
+                        sendReversal();
+                    }
+                });
+    }
+
+    private void finishReversals(List<Submission> batch, JsonNode results) {
+        for (int index = 0; index < batch.size(); index++) {
+            JsonNode result = results.path(index);
+            if (!result.path("error").path("retryable").asBoolean()) {
+                finishReversal(batch.get(index), result.has("payment"));
             }
-            reversalBackoff.reset();
-            reversals.remove();
-            log.append(submission.invoice.paymentId().encode(), () -> {});
-            listener.onReversalFinished(submission.payment.signedSpend(), response.status() == 200);
-            if (!reversals.isEmpty()) {
-                sendReversal();
-            }
-        });
+        }
+    }
+
+    private void finishReversal(Submission submission, boolean isReversed) {
+        reversalBackoff.reset();
+        reversals.remove(submission);
+        log.append(submission.invoice.paymentId().encode(), () -> {});
+        listener.onReversalFinished(submission.payment.signedSpend(), isReversed);
     }
 
     private static boolean isReversalDone(HttpLink.Response response) {
