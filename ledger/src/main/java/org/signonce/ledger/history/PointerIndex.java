@@ -26,7 +26,7 @@ public final class PointerIndex implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PointerIndex.class);
     private static final byte VERSION = 1;
     private static final int POINTER_BYTES = 7;
-    private static final long MAX_POINTER = (1L << Byte.SIZE * POINTER_BYTES) - 1;
+    private static final long MAX_POINTER = (1L << (Byte.SIZE * POINTER_BYTES)) - 1;
 
     private final @Nullable String dataDirectory;
 

@@ -115,12 +115,12 @@ public final class HistoryFile {
             return lookup.apply(current);
         } catch (DataNotLoaded miss) {
             if (isRepeatable) {
-                current.addMissedLookup(lookup::apply);
+                current.addMissedLookup(lookup);
                 throw miss;
             }
         }
         blockingLookupCount++;
-        current.addMissedLookup(lookup::apply);
+        current.addMissedLookup(lookup);
         try {
             return lookup.apply(store.callBlocking(current::loadMissedLookups));
         } catch (IOException | DataNotLoaded exception) {

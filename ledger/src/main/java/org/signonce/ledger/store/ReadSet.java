@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.history.PointerQuery;
@@ -19,7 +19,7 @@ public final class ReadSet implements HistorySource {
     private final Map<Long, byte[]> blobsByPointer = new HashMap<>();
     private final Map<Long, byte[]> commandsByPosition = new HashMap<>();
     private final Map<PointerQuery, Long> pointersByQuery = new HashMap<>();
-    private final List<Consumer<HistorySource>> missedLookups = new ArrayList<>();
+    private final List<Function<HistorySource, ?>> missedLookups = new ArrayList<>();
 
     /** Present only while another thread loads. */
     private @Nullable StreamReader reader;
@@ -52,7 +52,7 @@ public final class ReadSet implements HistorySource {
         return blobsByPointer.size();
     }
 
-    void addMissedLookup(Consumer<HistorySource> lookup) {
+    void addMissedLookup(Function<HistorySource, ?> lookup) {
         missedLookups.add(lookup);
     }
 
@@ -60,7 +60,7 @@ public final class ReadSet implements HistorySource {
     ReadSet loadMissedLookups(StreamReader blockingReader) {
         reader = blockingReader;
         try {
-            DataNotLoaded.forEach(missedLookups, lookup -> lookup.accept(this));
+            DataNotLoaded.mapEach(missedLookups, lookup -> lookup.apply(this));
         } finally {
             reader = null;
         }
