@@ -1,5 +1,7 @@
 # Ledger storage: memory for live locks, disk for history
 
+[Ledger history](ledger-history.md) later replaced the index and the single file.
+
 ## Problem
 
 The ledger must tell a duplicate from a conflict, find the first certificate of a double spend however old it is, and

@@ -158,6 +158,28 @@ class RecoveryTest {
         assertReceiptsHold();
     }
 
+    @Test
+    void historyThatWasDamagedBeforeTheMirrorsFirstCopyIsDerivedAgain() {
+        Cancellable drop = ledger.simulation
+                .getNetwork()
+                .dropMessages(message -> message.request().method().name().equals("ledger.read_snapshot"));
+        mirror.kill();
+        mirror.getDisk().delete(SimulatedLedger.SNAPSHOT_FILE);
+        ledger.start(mirror);
+        pay(300);
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 5);
+        SimulatedDisk archive = primary.getSecondDisk();
+        assertThat(archive.listFiles().getFirst()).startsWith("ledger-history");
+        archive.corruptByte(archive.listFiles().getFirst(), 0);
+
+        primary.kill();
+        drop.cancel();
+        ledger.start(primary);
+
+        ledger.awaitReady();
+        assertReceiptsHold();
+    }
+
     private void restartWithDisk(SimulatedMachine machine, SimulatedDisk disk) {
         machine.kill();
         machine.replaceDisk(disk);

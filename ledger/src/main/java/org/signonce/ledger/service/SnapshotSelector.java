@@ -169,25 +169,24 @@ final class SnapshotSelector {
             onRead.accept(Optional.empty());
             return;
         }
-        HistoryExtent mirrored = mirrorHead.extent();
+
         queue.submit(
-                () -> store.callBlocking(reader -> !MirroredLog.contradicts(
-                                reader, content.head().tail())
-                        && (content.indexBuckets() != null
-                                || hasIntactStreams(reader, content.head().extent(), mirrored))),
+                () -> store.callBlocking(reader ->
+                        !MirroredLog.contradicts(reader, content.head().tail())
+                                && (content.indexBuckets() != null || hasIntactStreams(reader, content.head()))),
                 isUsable -> onRead.accept(isUsable ? Optional.of(content) : Optional.empty()));
     }
 
     /** Checks the files that will be appended to, and what only a replay could repair because the mirror lacks it. */
-    private boolean hasIntactStreams(StreamReader reader, HistoryExtent extent, HistoryExtent mirrored)
-            throws IOException {
+    private boolean hasIntactStreams(StreamReader reader, SnapshotHead head) throws IOException {
+        HistoryExtent extent = head.extent();
         for (StreamId stream : extent.getStreams()) {
             long end = extent.getSizeBytes(stream);
             BlockFile lastFile = store.getFile(stream, end);
             if (lastFile.start() < end && !lastFile.reaches(store.getLocalDisk(), end)) {
                 return false;
             }
-            long offset = mirrored.lineage() == extent.lineage() ? mirrored.getSizeBytes(stream) : lastFile.start();
+            long offset = isMirrorIntact(head) ? mirrorHead.extent().getSizeBytes(stream) : lastFile.start();
             for (; offset < end; offset += COMPARED_BYTES) {
                 int length = (int) Math.min(COMPARED_BYTES, end - offset);
                 if (reader.readAvailable(stream, offset, length).length < length) {
@@ -230,11 +229,14 @@ final class SnapshotSelector {
         return Optional.of(extent);
     }
 
-    /** A mirror that shows a sign of a lost disk proves nothing about the records that it lacks. */
     private void select(SnapshotHead head, SnapshotStore.@Nullable Content content) {
-        boolean isMirrorIntact = isMirrorComplete && committedPosition >= Math.max(1, head.getPosition());
-        callback.accept(
-                new Selection(head, content, committedPosition, isMirrorIntact ? committedPosition : Long.MAX_VALUE));
+        callback.accept(new Selection(
+                head, content, committedPosition, isMirrorIntact(head) ? committedPosition : Long.MAX_VALUE));
+    }
+
+    /** Returns false if the mirror shows a sign of a lost disk, given this node's snapshot. */
+    private boolean isMirrorIntact(SnapshotHead head) {
+        return isMirrorComplete && committedPosition >= Math.max(1, head.getPosition());
     }
 
     private void retry(CallResult.Failure<?> failure) {
