@@ -148,6 +148,20 @@ class FinalReversalTest {
         assertThat(submitAt(OTHER_GROUP).refusal()).isEqualTo(RefusalCode.REVERSED);
     }
 
+    /** Guarantors cannot mark a spend without its owner's signature, so its void would never become final. */
+    @Test
+    void paymentThatIsAcceptedAfterTheReversalOfAForgedCopyIsPaid() {
+        Payment forged = new Payment(payment.spend().sign(fixture.merchant), payment.locks());
+        SettlementOutcome outcome = fixture.reversePayment(0, new ReversalRequest(fixture.terminal, forged));
+        fixture.runBatches(5);
+
+        assertThat(submitAt(OTHER_GROUP)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        fixture.runBatches(3);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
+        assertThat(outcome.refusal()).isEqualTo(RefusalCode.INVALID_SIGNATURE);
+    }
+
     @Test
     void groupRefusesAfterAReversalThatHasJoinedAWalletsCompletion() {
         fixture.guarantors.forEach(guarantor -> guarantor.canMark = false);

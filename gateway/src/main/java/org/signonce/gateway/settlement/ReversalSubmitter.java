@@ -80,21 +80,15 @@ final class ReversalSubmitter {
         return queuesByPartition.computeIfAbsent(reversal.ledgerPartition, _ -> new PartitionQueue());
     }
 
-    /**
-     * Runs on a worker thread. The round verifies every owner's signature, so it is verified here only for a caller
-     * without a credential, and for one that would wait in vain for the marks of an invalid spend.
-     */
+    /** Runs on a worker thread. Guarantors cannot mark a forged spend, so voiding it would leave its valid copy acceptable. */
     private Map<Item, SignedOperation> signOperations(List<Item> items) {
-        List<Item> verified = items.stream()
-                .filter(item -> item.goal != Reversal.Goal.REVERSAL)
-                .toList();
-        @Nullable RefusalCode[] refusals = new RefusalCode[verified.size()];
+        @Nullable RefusalCode[] refusals = new RefusalCode[items.size()];
         SpendValidator.checkOwnerSignatures(
-                verified.stream().map(item -> item.signedSpend).toList(), refusals);
+                items.stream().map(item -> item.signedSpend).toList(), refusals);
         for (int index = 0; index < refusals.length; index++) {
             RefusalCode refusal = refusals[index];
             if (refusal != null) {
-                verified.get(index).outcome = SettlementOutcome.ofRefusal(refusal);
+                items.get(index).outcome = SettlementOutcome.ofRefusal(refusal);
             }
         }
         Map<Item, SignedOperation> operations = new LinkedHashMap<>();
