@@ -40,13 +40,13 @@ public final class WarmUp {
     /** Blocks for about {@link #TIMEOUT} at most. A failure only leaves the node slower at first, so it is logged. */
     static void runWarmUp(NodeContext context) {
         Role role = context.config().role();
-        SignatureSupport.describeSlowPaths().forEach(LOG::warn);
-        if (TIMEOUT.isZero() || role == Role.WATCHTOWER) {
-            return;
-        }
         long startNanos = System.nanoTime();
-        SignatureSupport.warmUp();
-        if (role == Role.LEDGER) {
+        boolean isSkipped = TIMEOUT.isZero() || role == Role.WATCHTOWER;
+        if (!isSkipped) {
+            SignatureSupport.warmUp();
+        }
+        SignatureSupport.describeSlowPaths().forEach(LOG::warn);
+        if (isSkipped || role == Role.LEDGER) {
             return;
         }
         try {

@@ -49,8 +49,9 @@ final class VectorWarmUp {
         return enabled;
     }
 
+    /** Returns null also before the warm-up has started. */
     static @Nullable String getDisabledReason() {
-        return enabled ? null : disabledReason;
+        return enabled || DEMAND.get() < DEMAND_THRESHOLD ? null : disabledReason;
     }
 
     static void recordDemand(int signatureCount) {
