@@ -44,3 +44,19 @@ The run was overloaded and accepted 14,300/s, so it includes reversals. Microsec
 The roofline left out the compiler. Thirty JVMs each compile the same code, and a second run counted 525 CPU-seconds of it between
 start-up and drain: as much as 2.4 million transfers at the roofline. Of the optimizing compiler's 439 s, 30 went to the vector
 multiplication and 12 to a PBKDF2 that Netty's in-memory PKCS12 key store runs for each TLS context; that key store is now JKS.
+
+## One payment in each request
+
+For `gates.json`: 5-of-7 with five operators asked, three gateways, a batch every 30 ms at each, and the unit costs above.
+
+| Part | Calculation | CPU, us |
+|---|---|---|
+| The table above without its batch costs | 140 - 22 | 118 |
+| Two more operators, with their backups | 2 x (55 + 14) / 3 | 46 |
+| The terminal's own request and reply | 2 x 37 | 74 |
+| Batches of 400 at 40,000/s | 4.2 ms / 400 | 11 |
+| Total | | 249 |
+
+With all cores busy that is 249 x 70 / 45 = 387 us, or 83,000/s on 32 cores with no idle time. The train bursts are 1.3 times the
+nominal rate, so the roofline of `--rate` is about 64,000. An idle VM without AVX-512 measured 449 us at 40,000/s in one run:
+guarantors 167, gateways 129, load generator 110, ledger 34 and watchtowers 8.

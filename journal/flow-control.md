@@ -1,0 +1,39 @@
+# Flow control for separate terminals
+
+This replaces the design in [gateway-overload.md](gateway-overload.md). The [collapse](separate-terminals.md) had three causes:
+
+1. Requests waited in sockets and in the event loop's queue, where admission control did not see them. The gateway then worked on
+   payments whose terminals had already given up.
+2. A terminal sent more when it failed: three hedges, then reversals on every timer.
+3. Each terminal estimated the overload from its own failures. A gate sees one or two taps a second, too few to estimate anything.
+
+## Design
+
+| Question | One answer | Replaces |
+|---|---|---|
+| How old is a request? | The kernel's arrival time, from `TCP_INFO` | The time at which the event loop read it |
+| Where do payments wait? | `PaymentQueue`, one for each committee, newest first | The batcher, the admission limit and a queue of batches |
+| How many run at once? | `PaymentWindow`: throughput times 60% of the deadline, only while a batch is late | `AdaptiveLimit`, which also shrank on slow links |
+| How many taps do terminals take? | `LoadAdvisor` in the gateway, and `TapThrottle` obeys | `OverloadThrottle` in each terminal |
+| What follows silence? | One hedge, then one probe for each gateway, and no taps until a probe is answered | Three hedges for every tap |
+| When are failed taps repaired? | One request in flight for each terminal; the gateway's reversals and completions yield to payments | Unbounded repetition |
+
+A tap that a terminal refuses costs nothing. A tap that a gateway refuses is cheap to refuse, but its reversal and completion
+need a ledger call, an outbox entry and a vote round. So "a failed tap causes no more load than a good one" holds only because most
+failed taps never leave the terminal, and because the repair of the others waits for spare capacity.
+
+## Wrong guesses
+
+| Guess | What happened | Now |
+|---|---|---|
+| The window is the payments accepted in the last target latency | It oscillated: one batch filled it, and each stage was idle most of the time | An average over three targets, and at least three batches |
+| Multiply the advice by the success ratio | It overshot to the floor, because a gate hears new advice only with its next reply | A terminal states the share that it followed, and the correction applies to that |
+| Advice can simply lapse | Its lifetime became the least time to recover | A throttled Java terminal asks again every 600 ms, a TypeScript one at its next tap |
+| Admit reversals at a fixed low rate | Terminals repeated them, which cost more than doing them | The rate falls only while payments wait |
+| Lower the advice gradually after the first failures | No gain | Removed |
+| Delay a 503 for terminals that ignore advice | It helps, but the delay was first counted as queueing time | The delay is outside the measurement |
+| HTTP terminals reverse one tap at a time | A final reversal takes half a second, so a backlog took minutes | `POST /v1/reversal-batches` |
+
+`FlowControlTest` runs 300 production terminals against gateways whose simulated work costs CPU. It found that a gateway-bound
+overload is much harder than a guarantor-bound one: refusals, reversals and payments then compete for the one thread that decides.
+If no terminal follows the advice, three times the capacity leaves under a tenth of the goodput; that case is the test's control.
