@@ -42,7 +42,7 @@ compares a run full of faults with a replay from genesis.
 **The peer has everything.** It lacks the history since the last snapshot, and the log's uncommitted end. Flipping a bit in every file found the first
 at once, and the network simulation found the second in one seed of 100: the partition stalled for good. Memory now keeps the uncommitted
 records and 16 MiB of history. A restart derives the history again and drops uncommitted records from the damage on. One seed in 500 then showed that
-this check was skipped while the mirror had no snapshot at all.
+this check was skipped while the mirror had no snapshot at all, and 13 in 600 that memory was freed before a lagging mirror had its copy.
 
 **RocksDB's lookups slow down with size.** They took 44 µs at 50 million entries right after a bulk load, and 9 µs once compaction had caught up.
 
@@ -54,4 +54,5 @@ header of an empty segment.
 - The index grows on the local disk, by less than 1% of what the archive takes.
 - The event loop still reads from disk once when rules version 2 starts, and for a bundle in which one input has over 16 conflicts.
   `signonce_ledger_blocking_lookups` counts that. If that data is only on the peer, the primary halts before it logs the command.
+- Damage to history that is neither in memory nor on the mirror is reported, and needs a restart of the primary.
 - A scrub can be answered from the page cache, so damage to recent files may show only after they are evicted.

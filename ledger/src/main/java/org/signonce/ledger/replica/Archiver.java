@@ -161,7 +161,7 @@ final class Archiver {
     /** A restart replays the log from the snapshot on, so that part stays in the data directory. */
     private long getArchiveLimit(StreamId stream) {
         long sizeBytes = stream.equals(StreamId.LOG)
-                ? head.get().getPosition()
+                ? Math.max(head.get().getPosition(), store.getLog().getStartPosition())
                 : head.get().extent().getSizeBytes(stream);
         return sizeBytes - store.getSetup().localBytes();
     }

@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.signonce.ledger.history.HistoryExtent;
 import org.signonce.ledger.history.HistoryMethods;
 import org.signonce.ledger.history.StreamId;
 import org.signonce.ledger.history.StreamStore;
@@ -15,6 +17,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.RecordLog;
@@ -96,6 +99,33 @@ public final class HistoryReplica implements StorageScrubber.Repairer {
             deleteObsoleteFiles();
         }
         indexBuilder.onSnapshotChanged();
+    }
+
+    /** Passes the part of this node's derived streams that the peer holds to {@code callback}, if the peer reports one. */
+    public void findMirroredExtent(Consumer<HistoryExtent> callback) {
+        Endpoint peer = store.getSetup().peer();
+        if (peer == null) {
+            return;
+        }
+        environment
+                .getNetwork()
+                .call(
+                        peer,
+                        SnapshotMethods.GET_STATUS,
+                        (long) store.getSetup().partition(),
+                        SnapshotMethods.CALL_TIMEOUT,
+                        result -> {
+                            if (result
+                                            instanceof
+                                            CallResult.Success<SnapshotMethods.PeerStatus>(
+                                                    SnapshotMethods.PeerStatus status)
+                                    && status.isComplete()
+                                    && status.head().extent().lineage()
+                                            == head.extent().lineage()
+                                    && status.head().getPosition() <= head.getPosition()) {
+                                callback.accept(status.head().extent());
+                            }
+                        });
     }
 
     public boolean isSnapshotDamaged() {

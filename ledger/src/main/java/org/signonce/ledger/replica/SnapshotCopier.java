@@ -32,6 +32,8 @@ public final class SnapshotCopier {
     /** Keeps a mirror's routine copies below 100 MB/s, so that they do not delay the fsyncs of its log. */
     private static final Duration MIRROR_DELAY = Duration.ofMillis(20);
 
+    private static final long MIN_MIRROR_BYTES = 64 << 20;
+
     private final Environment environment;
     private final StreamStore store;
     private final Disk disk;
@@ -136,7 +138,9 @@ public final class SnapshotCopier {
 
     /** A primary needs only the file that it appends to. A mirror stays complete unless it has fallen far behind. */
     private long getFirstOffset(StreamId stream, SnapshotHead current, SnapshotHead copied) {
-        long neededBytes = store.getSetup().isPrimary() ? 0 : store.getSetup().localBytes();
+        long neededBytes = store.getSetup().isPrimary()
+                ? 0
+                : Math.max(MIN_MIRROR_BYTES, store.getSetup().localBytes());
         long offset = Math.max(0, copied.extent().getSizeBytes(stream) - neededBytes);
         return Math.max(
                 current.extent().getSizeBytes(stream),

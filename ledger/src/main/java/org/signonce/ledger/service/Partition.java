@@ -213,7 +213,7 @@ public final class Partition {
         if (snapshots.isDue(tail)) {
             SnapshotHead head = new SnapshotHead(tail, history.getExtent());
             state.getHistoryIndex().startGeneration();
-            history.evict(replica.getHead().extent());
+            replica.findMirroredExtent(history::evict);
             snapshots.save(
                     state, head, write -> commitWaiter.accept(() -> history.sync(write)), () -> replica.setHead(head));
         }

@@ -186,7 +186,9 @@ final class SnapshotSelector {
             if (lastFile.start() < end && !lastFile.reaches(store.getLocalDisk(), end)) {
                 return false;
             }
-            long offset = isMirrorIntact(head) ? mirrorHead.extent().getSizeBytes(stream) : lastFile.start();
+            long offset = isMirrorIntact(head) || mirrorHead.extent().lineage() == extent.lineage()
+                    ? mirrorHead.extent().getSizeBytes(stream)
+                    : lastFile.start();
             for (; offset < end; offset += COMPARED_BYTES) {
                 int length = (int) Math.min(COMPARED_BYTES, end - offset);
                 if (reader.readAvailable(stream, offset, length).length < length) {
