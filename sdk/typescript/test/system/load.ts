@@ -17,6 +17,7 @@ import {
   encode,
   formatHex,
   type Hex,
+  Ledger,
   type Method,
   Network,
   parseHex,
@@ -38,6 +39,9 @@ const TIMEOUT_MILLIS = 300_000;
 
 const [mode, clusterDirectory = "", apiKeyFile = "", directory = ""] = process.argv.slice(2);
 const network = await Network.load(join(clusterDirectory, "network.json"));
+const issuerKey = new SigningKey(
+  readFileSync(join(clusterDirectory, "organizations/ledger/issuer.key"), "utf8").trim(),
+);
 const eventFile = join(directory, "events");
 const walletDirectories = Array.from({ length: WALLET_COUNT }, (_, index) => join(directory, `wallet-${index}`));
 const transfersById = new Map<Hex, Spend>();
@@ -79,10 +83,9 @@ function openWallets(): Promise<Wallet[]> {
 }
 
 async function prepareWallet(walletDirectory: string): Promise<void> {
-  const issuerSeed = readFileSync(join(clusterDirectory, "organizations/ledger/issuer.key"), "utf8").trim();
   const wallet = await Wallet.create(network, walletDirectory, { timeoutMillis: TIMEOUT_MILLIS });
   const issue = { kind: "issue", account: wallet.publicKey, amount: LOCK_AMOUNT } as const;
-  await wallet.ledger.submitOperation(signOperation(network.networkId, new SigningKey(issuerSeed), issue));
+  await wallet.ledger.submitOperation(signOperation(network.networkId, issuerKey, issue));
   await wallet.fund(LOCK_AMOUNT);
   await wallet.awaitPendingFunds(TIMEOUT_MILLIS);
   await wallet.close();
@@ -144,18 +147,20 @@ async function recoverRanges(): Promise<void> {
   const paymentId = { terminalId: 1n, nonce: generateHex(16) };
   const lostPayment = await wallet.pay({ payee: network.ledgerKey, amount: 100n, paymentId });
   recordEvent("aborted", lostPayment.signedSpend.spend);
+  const ledger = new Ledger(network, { readerKey: issuerKey, timeoutMillis: TIMEOUT_MILLIS });
   const spentRanges = new Set<string>();
   await retryUntil("the recovery of the taps' ranges", new Deadline(TIMEOUT_MILLIS), async () => {
     await Promise.all(wallets.map((openWallet) => openWallet.synchronize()));
     const spends = readEvents().flatMap(({ spend }) => (spend.payee.kind === "account" ? [spend] : []));
     const formatRange = ({ inputs }: Spend) => `${inputs[0]?.lockId}:${inputs[0]?.offset}`;
     for (const spend of spends) {
-      if (!spentRanges.has(formatRange(spend)) && (await wallet.ledger.getSpendStatus(spend)).certificate) {
+      if (!spentRanges.has(formatRange(spend)) && (await ledger.getSpendStatus(spend)).certificate) {
         spentRanges.add(formatRange(spend));
       }
     }
     return spends.every((spend) => spentRanges.has(formatRange(spend))) ? true : undefined;
   });
+  ledger.close();
   await Promise.all(wallets.map((openWallet) => openWallet.close()));
 }
 

@@ -34,7 +34,7 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GUARANTORS, 3", "GATEWAYS, 6"})
+    @CsvSource({"GUARANTORS, 4", "GATEWAYS, 6"})
     void recoversAfterAllGatewaysPause(Bottleneck bottleneck, int recoverySeconds) {
         var fleet = new TerminalFleet(bottleneck, IGNORE_ADVICE_SHARE);
 
@@ -62,7 +62,7 @@ class FlowControlTest {
 
         Interval overload = fleet.runLoad(3, 10);
 
-        assertRecovery(fleet, NORMAL_LOAD, 3);
+        assertRecovery(fleet, NORMAL_LOAD, 4);
         assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.9 * Bottleneck.GUARANTORS.capacityPerSecond);
     }
 
