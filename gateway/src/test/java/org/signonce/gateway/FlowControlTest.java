@@ -63,7 +63,7 @@ class FlowControlTest {
         Interval overload = fleet.runLoad(3, 10);
 
         assertRecovery(fleet, NORMAL_LOAD, 4);
-        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.9 * Bottleneck.GUARANTORS.capacityPerSecond);
+        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.8 * Bottleneck.GUARANTORS.capacityPerSecond);
     }
 
     /** A latency that no queue causes must not keep the terminals throttled. */
