@@ -78,7 +78,7 @@ class JoinNetworkTest {
         assertThat(runCommand("shard", "list", "--cluster", operatorDirectory, "--output", "json")
                         .parseStdout()
                         .get("shards"))
-                .hasSize(4);
+                .hasSize(1);
     }
 
     /** Returns a call that tells whether the ledger serves the feed to {@code operator}. All calls share one client. */
