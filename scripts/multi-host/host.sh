@@ -4,8 +4,7 @@ set -euo pipefail
 
 readonly SAMPLE_INTERVAL_SECONDS=5
 readonly READY_TIMEOUT_SECONDS=300
-# A tap passes through a dozen JVMs, so any collector pause reaches its p99. On a VM, so does the first touch of a page.
-readonly COLLECTOR_OPTIONS='-XX:+UseZGC -XX:-ZUncommit -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages'
+readonly HEAP_OPTION_PATTERN='-Xm[nsx]|RAMPercentage|HeapSize|Use[A-Za-z0-9]+GC'
 
 print_usage() {
   cat >&2 <<'USAGE'
@@ -16,7 +15,7 @@ Usage: host.sh CLUSTER_DIR HOST DATA_DIR OUTPUT_DIR ACTION
   stop                 kill the nodes
   replace-disk         kill the nodes and give them empty data directories
   load START [OPTION]  on a worker, run 'signonce bench' with its measured interval from Unix time START
-Environment: JAVA_HOME (a JDK 25); SIGNONCE_NODE_JAVA_OPTS and SIGNONCE_JAVA_OPTS replace the heap and collector
+Environment: JAVA_HOME (a JDK 25); SIGNONCE_NODE_JAVA_OPTS and SIGNONCE_JAVA_OPTS are additional JVM
 options of the nodes and of the load generator.
 USAGE
   exit 2
@@ -32,7 +31,11 @@ output_directory=$(realpath "$4")
 action=$5
 shift 5
 library_directory=$root_directory/cli/target/lib
-[[ -d $library_directory ]] || library_directory=$root_directory/lib
+options_directory=$root_directory/cluster/src/main/resources/org/signonce/cluster/local
+if [[ ! -d $library_directory ]]; then
+  library_directory=$root_directory/lib
+  options_directory=$library_directory
+fi
 export SIGNONCE_SKIP_BUILD=1
 # The JVM decodes file names with the locale's character set, and a remote shell often has no locale.
 export LC_ALL=C.UTF-8
@@ -86,13 +89,17 @@ sample_usage() {
 
 start_node() {
   find_pid "$1" >/dev/null && return
-  local node_count heap_percent java_options pid
+  local node_count java_options user_options pid
   node_count=$(awk -v host="$host" '$1 == host' "$cluster_directory/nodes.txt" | wc -l)
-  heap_percent=$((60 / node_count))
-  read -ra java_options <<<"${SIGNONCE_NODE_JAVA_OPTS:--XX:MaxRAMPercentage=$heap_percent -XX:InitialRAMPercentage=$heap_percent $COLLECTOR_OPTIONS}"
+  # The options of 'signonce start', which cannot run the main class of a dishonest guarantor.
+  java_options=("-XX:MaxRAMPercentage=$((60 / node_count))" "@$options_directory/server.options")
+  (($(getconf _NPROCESSORS_ONLN) <= 4)) || java_options+=(-XX:ParallelGCThreads=4)
+  [[ ${SIGNONCE_NODE_JAVA_OPTS:-} =~ $HEAP_OPTION_PATTERN ]] || java_options+=("@$options_directory/heap.options")
+  read -ra user_options <<<"${SIGNONCE_NODE_JAVA_OPTS:-}"
   (
     cd "$data_directory/$1"
-    exec nohup "${JAVA_HOME:?must name a JDK 25}/bin/java" -XX:+PerfDisableSharedMem "${java_options[@]}" \
+    export GLIBC_TUNABLES=${GLIBC_TUNABLES:-glibc.malloc.hugetlb=1}
+    exec nohup "${JAVA_HOME:?must name a JDK 25}/bin/java" "${java_options[@]}" "${user_options[@]}" \
       -cp "$library_directory/*:$library_directory/bench/*" @java.args
   ) </dev/null >>"$output_directory/$1.log" 2>&1 3<&- &
   pid=$!
@@ -132,8 +139,7 @@ run_load() {
   (($# >= 1)) || print_usage
   line_number=$(grep -nxF -m1 "$host" "$cluster_directory/workers.txt" | cut -d: -f1) || return 0
   run_directory=$data_directory/run-$1
-  SIGNONCE_JAVA_OPTS=${SIGNONCE_JAVA_OPTS:--XX:InitialRAMPercentage=60 $COLLECTOR_OPTIONS} \
-    "$root_directory/signonce" bench --workload "$cluster_directory/workload.json" --cluster "$cluster_directory" \
+  "$root_directory/signonce" bench --workload "$cluster_directory/workload.json" --cluster "$cluster_directory" \
     --worker-index $((line_number - 1)) --worker-count "$(wc -l <"$cluster_directory/workers.txt")" \
     --run-directory "$run_directory" --start-time "$@" >"$output_directory/$host-$1.log" 2>&1 || exit_code=$?
   cp "$run_directory/result.json" "$output_directory/$host-$1.result.json" || tail -n 5 "$output_directory/$host-$1.log" >&2
