@@ -137,7 +137,8 @@ replace_disk() {
 run_load() {
   local line_number run_directory exit_code=0
   (($# >= 1)) || print_usage
-  line_number=$(grep -nxF -m1 "$host" "$cluster_directory/workers.txt" | cut -d: -f1) || return 0
+  line_number=$(awk -v host="$host" '$1 == host { print NR; exit }' "$cluster_directory/workers.txt")
+  [[ -n $line_number ]] || return 0
   run_directory=$data_directory/run-$1
   "$root_directory/signonce" bench --workload "$cluster_directory/workload.json" --cluster "$cluster_directory" \
     --worker-index $((line_number - 1)) --worker-count "$(wc -l <"$cluster_directory/workers.txt")" \

@@ -14,6 +14,7 @@ import org.signonce.cluster.deploy.DeploymentGenerator;
 import org.signonce.cluster.local.JvmOptions;
 import org.signonce.cluster.local.LaunchOptions;
 import org.signonce.testkit.adversary.DishonestGuarantorMain;
+import org.signonce.testkit.run.WorkerList;
 import org.signonce.testkit.workload.Workload;
 
 /**
@@ -45,11 +46,7 @@ public final class MultiHostDeployment {
                 nodes.stream()
                         .map(node -> node.host() + " " + node.name() + " " + node.role())
                         .toList());
-        Files.write(
-                directory.resolve("workers.txt"),
-                hosts.subList(serverCount, hosts.size()).stream()
-                        .map(HostList.Host::name)
-                        .toList());
+        WorkerList.writeHosts(directory, hosts.subList(serverCount, hosts.size()));
         return deployment;
     }
 

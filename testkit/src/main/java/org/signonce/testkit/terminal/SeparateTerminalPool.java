@@ -6,10 +6,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.WorkerList;
 import org.signonce.testkit.workload.SkewedSampler;
 import org.signonce.testkit.workload.TerminalSpec;
 
@@ -41,6 +43,8 @@ public final class SeparateTerminalPool implements TerminalPool {
         var log = new SharedLog(context.environment());
         SslContext tlsContext = NettyHttpLink.createTlsContext(context.directory());
         List<NodeSpec> gateways = run.getCluster().getDeployment().listNodes(Role.GATEWAY);
+        String workerSite = WorkerList.findSite(
+                run.getCluster().getDeployment().directory(), run.getShare().index());
         for (int index = 0; index < count; index++) {
             merchantIndexes[index] =
                     index % 2 == 0 ? merchantSampler.drawMerchantIndex(random) : merchantIndexes[index - 1];
@@ -49,7 +53,7 @@ public final class SeparateTerminalPool implements TerminalPool {
             GatewayCredential credential =
                     run.getMerchants().issueTerminalCredential(merchantIndexes[index], terminalId);
             if (spec.usesHttp(terminalId)) {
-                List<HttpLink> links = drawGatewayGroup(gateways, site, random).stream()
+                List<HttpLink> links = drawGatewayGroup(gateways, site, workerSite, random).stream()
                         .<HttpLink>map(gateway -> new NettyHttpLink(site, tlsContext, gateway, credential.toApiKey()))
                         .toList();
                 terminals.add(new HttpTerminal(site, credential, log, links, spec.ignoresAdvice(terminalId)));
@@ -127,14 +131,15 @@ public final class SeparateTerminalPool implements TerminalPool {
                 .sum();
     }
 
-    /** Returns the members of a random group in a random order, but those in {@code site} first. */
+    /** Returns the members of a random group in a random order, but those in the emulated {@code site} and the declared {@code workerSite} first. */
     private static List<NodeSpec> drawGatewayGroup(
-            List<NodeSpec> gateways, TerminalContext site, RandomGenerator random) {
+            List<NodeSpec> gateways, TerminalContext site, @Nullable String workerSite, RandomGenerator random) {
         int group = gateways.get(random.nextInt(gateways.size())).group();
         List<NodeSpec> members = new ArrayList<>(gateways);
         members.removeIf(gateway -> gateway.group() != group);
         Collections.shuffle(members, random);
-        members.sort(Comparator.comparing(gateway -> site.roundTrips().containsKey(gateway.toEndpoint())));
+        members.sort(Comparator.comparing(gateway -> site.roundTrips().containsKey(gateway.toEndpoint())
+                || (workerSite != null && !workerSite.equals(gateway.site()))));
         return members;
     }
 }
