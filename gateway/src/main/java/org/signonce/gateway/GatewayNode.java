@@ -22,7 +22,6 @@ import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
-import org.signonce.gateway.payment.PaymentForwarder;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RetryResolver;
 import org.signonce.gateway.rpc.GatewayRpcServer;
@@ -146,9 +145,6 @@ public final class GatewayNode implements Node {
                 merchants,
                 groupState,
                 new RetryResolver(environment, ledger, recentSpends, certificates::getBacklogAgeMillis));
-        if (Boolean.getBoolean("signonce.forwardPayments")) {
-            payments.setForwarder(new PaymentForwarder(environment, directory, membership));
-        }
         ReversalService reversalService = new ReversalService(
                 environment,
                 new ReversalService.Dependencies(

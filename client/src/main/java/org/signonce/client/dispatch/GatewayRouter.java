@@ -159,7 +159,7 @@ public final class GatewayRouter {
                 .filter(link -> link.getRoundTripMillis() == Long.MAX_VALUE
                         || link.getRoundTripMillis() - nearestMillis <= GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS)
                 .toList();
-        preferredCount = Boolean.getBoolean("signonce.forwardPayments") ? 1 : Math.min(KEPT_GATEWAYS, near.size());
+        preferredCount = Math.min(KEPT_GATEWAYS, near.size());
         Stream<GatewayLink> preferred = IntStream.range(0, preferredCount)
                 .mapToObj(index -> near.get((int) ((index + selectionOffset) * near.size() / preferredCount)));
         List<GatewayLink> others = new ArrayList<>(links.values());

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CollectionPurpose;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
@@ -69,7 +68,6 @@ public final class PaymentService {
         }
     };
     private boolean isStopping;
-    private @Nullable PaymentForwarder forwarder;
 
     public PaymentService(
             Environment environment,
@@ -106,9 +104,6 @@ public final class PaymentService {
         long nowMillis = environment.getMonotonicMillis();
         Validation validation = authorizer.checkPayment(request);
         if (validation instanceof Validation.Valid) {
-            if (forwarder != null && forwarder.tryForward(request, listener)) {
-                return;
-            }
             validation = admitRequest(origin, request, listener, nowMillis);
         }
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
@@ -123,10 +118,6 @@ public final class PaymentService {
                 deliver.accept(PaymentOutcome.ofRefusal(refusal));
             }
         }
-    }
-
-    public void setForwarder(PaymentForwarder forwarder) {
-        this.forwarder = forwarder;
     }
 
     /** Returns false while every new payment is refused as unavailable. */
