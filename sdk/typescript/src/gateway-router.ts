@@ -11,6 +11,11 @@ const ROUND_TRIP_SAMPLES = 5;
 const FIRST_PROBE_DELAY_MILLIS = 250;
 const MAX_PROBE_DELAY_MILLIS = 4_000;
 const MAX_URGENT_PROBE_DELAY_MILLIS = 1_000;
+/**
+ * An overloaded or paused gateway answers its probe within this time. If its clients connected to further gateways
+ * sooner, their handshakes would overload those too.
+ */
+const MAX_SILENCE_MILLIS = 4_000;
 /** A client that sends nothing for this long stops probing, and forgets which gateways have failed. */
 const IDLE_MILLIS = 60_000;
 /** A degraded gateway answers, but is warming up or has just refused a payment as unavailable. */
@@ -24,6 +29,7 @@ type Link = {
   roundTripMillis: number;
   sampleCount: number;
   lastAnswerMillis: number;
+  silenceDeadlineMillis: number;
   isRecovering: boolean;
 };
 
@@ -34,8 +40,8 @@ export type GatewayConnections = {
 };
 
 /**
- * Chooses a client's gateways. It keeps three near ones, and uses the others only while those fail. Gateways that are
- * equally near divide the key space, so that each one's batches go to few shards.
+ * Chooses a client's gateways. It keeps three near ones, and uses the others only while all three fail. Gateways that
+ * are equally near divide the key space, so that each one's batches go to few shards.
  */
 export class GatewayRouter {
   readonly #links: Link[];
@@ -60,6 +66,7 @@ export class GatewayRouter {
         roundTripMillis: Number.MAX_VALUE,
         sampleCount: 0,
         lastAnswerMillis: Number.NEGATIVE_INFINITY,
+        silenceDeadlineMillis: Number.NEGATIVE_INFINITY,
         isRecovering: false,
       })),
     );
@@ -72,7 +79,7 @@ export class GatewayRouter {
     const preferred = this.#preferredLinks;
     const links = [
       ...rotateLeft(preferred, this.network.computeRangeIndex(subject, preferred.length)),
-      ...this.#otherLinks,
+      ...this.#listEligibleLinks().slice(preferred.length),
     ];
     // Within one state, an open connection counts most, and then a group of which no member has failed.
     return links
@@ -89,7 +96,7 @@ export class GatewayRouter {
 
   /** Returns the best gateway that is not in `failed`. Once all have failed, it empties `failed` and starts over. */
   selectNextGateway(subject: Partitioned, failed: Endpoint[]): Endpoint {
-    if (this.#links.every(({ endpoint }) => failed.includes(endpoint))) failed.length = 0;
+    if (this.#listEligibleLinks().every(({ endpoint }) => failed.includes(endpoint))) failed.length = 0;
     return this.selectGateway(subject, failed) as Endpoint;
   }
 
@@ -127,6 +134,7 @@ export class GatewayRouter {
   recordSilence(gateway: Endpoint, sinceMillis: number): void {
     const link = this.#getLink(gateway);
     if (link.lastAnswerMillis >= sinceMillis) return;
+    if (link.state === "ready") link.silenceDeadlineMillis = performance.now() + MAX_SILENCE_MILLIS;
     link.state = "down";
     // The probe waits in the socket, so a paused gateway answers it as soon as it resumes.
     void this.#probeUntilReady(link, false);
@@ -163,6 +171,8 @@ export class GatewayRouter {
     } catch (error) {
       link.state = error instanceof CallError && error.code === "OVERLOADED" ? "degraded" : "down";
       return;
+    } finally {
+      link.silenceDeadlineMillis = Number.NEGATIVE_INFINITY;
     }
     this.#selectNearest();
   }
@@ -193,7 +203,15 @@ export class GatewayRouter {
   }
 
   #areAllDown(): boolean {
-    return this.#links.every(({ state }) => state === "down");
+    return this.#listEligibleLinks().every(({ state }) => state === "down");
+  }
+
+  /** Returns the kept links, or all once none of those is ready for a reason other than a short silence. */
+  #listEligibleLinks(): Link[] {
+    const links = [...this.#preferredLinks, ...this.#otherLinks];
+    const keptLinks = links.slice(0, KEPT_GATEWAYS);
+    const hasFailed = (link: Link) => link.state !== "ready" && performance.now() >= link.silenceDeadlineMillis;
+    return keptLinks.every(hasFailed) ? links : keptLinks;
   }
 
   #getLink(gateway: Endpoint): Link {

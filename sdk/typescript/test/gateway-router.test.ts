@@ -3,7 +3,7 @@ import { type TestContext, test } from "node:test";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { GatewayRouter } from "../src/gateway-router.js";
 import { Network } from "../src/network.js";
-import { CallError, type ErrorCode } from "../src/transport.js";
+import { CallError, type Endpoint, type ErrorCode } from "../src/transport.js";
 import { NETWORK_FILE, waitUntil } from "./fixtures.js";
 
 /** The gateway with port p is in site p mod 3, and site 1 is 20 ms nearer than the others. The clock is virtual. */
@@ -15,9 +15,11 @@ async function connectToThreeSites(context: TestContext, groupCount: number) {
   }));
   const openPorts = new Set<number>();
   const errorsByPort = new Map<number, ErrorCode>();
+  const silentPorts = new Set<number>();
   const router = new GatewayRouter(new Network({ ...NETWORK_FILE, gateway_groups }), undefined, {
     async sendProbe({ port }) {
       openPorts.add(port);
+      if (silentPorts.has(port)) await new Promise(() => {});
       const code = errorsByPort.get(port);
       if (code !== undefined) throw new CallError(code, "the mock gateway is not ready");
       if (port % 3 === 1) return;
@@ -28,7 +30,10 @@ async function connectToThreeSites(context: TestContext, groupCount: number) {
   });
   context.after(() => router.stop());
   assert.equal(await router.probeAll(), 3 * groupCount);
-  return { router, openPorts, errorsByPort };
+  const advanceClock = (durationMillis: number) => {
+    nowMillis += durationMillis;
+  };
+  return { router, openPorts, errorsByPort, silentPorts, advanceClock };
 }
 
 function getSelectedPorts(router: GatewayRouter): Set<number> {
@@ -59,4 +64,24 @@ test("another site takes the traffic until the near gateway is back and warm", a
   }
   errorsByPort.clear();
   await waitUntil(() => getSelectedPorts(router).has(1));
+});
+
+test("a fourth gateway is used only after three have been silent for 4 s", async (context) => {
+  const { router, silentPorts, advanceClock } = await connectToThreeSites(context, 3);
+  const subject = { committeeId: 0, owner: "0".repeat(64) };
+  const keptGateways: Endpoint[] = [];
+  for (let index = 0; index < 3; index++) keptGateways.push(router.selectNextGateway(subject, keptGateways));
+  advanceClock(300);
+  for (const gateway of keptGateways) {
+    silentPorts.add(gateway.port);
+    router.recordSilence(gateway, performance.now());
+  }
+
+  advanceClock(3_900);
+  assert.equal(router.selectGateway(subject, keptGateways), undefined);
+  assert.equal(router.hasUsableGateway(), false);
+
+  advanceClock(100);
+  assert.equal(router.hasUsableGateway(), true);
+  assert.ok(!silentPorts.has(router.selectNextGateway(subject, []).port));
 });

@@ -26,6 +26,12 @@ final class GatewayLink {
 
     private static final Duration MAX_URGENT_PROBE_DELAY = Duration.ofSeconds(1);
 
+    /**
+     * An overloaded or paused gateway answers its probe within this time. If its clients connected to further gateways
+     * sooner, their handshakes would overload those too. See journal/gateway-routing.md.
+     */
+    private static final long MAX_SILENCE_MILLIS = 4_000;
+
     /** From best to worst. */
     enum State {
         READY,
@@ -43,6 +49,7 @@ final class GatewayLink {
     private State state = State.READY;
     private long roundTripMillis = Long.MAX_VALUE;
     private long lastAnswerMillis = Long.MIN_VALUE;
+    private long silenceDeadlineMillis = Long.MIN_VALUE;
     private int sampleCount;
     private boolean isRecovering;
 
@@ -63,6 +70,11 @@ final class GatewayLink {
         return roundTripMillis;
     }
 
+    /** Returns whether it is not ready for a reason other than a short silence. */
+    boolean hasFailed() {
+        return state != State.READY && environment.getMonotonicMillis() >= silenceDeadlineMillis;
+    }
+
     void recordAnswer() {
         lastAnswerMillis = environment.getMonotonicMillis();
     }
@@ -77,6 +89,9 @@ final class GatewayLink {
     /** One late payment must not move all traffic away from a gateway that has answered others since {@code sinceMillis}. */
     void recordSilence(long sinceMillis) {
         if (lastAnswerMillis < sinceMillis) {
+            if (state == State.READY) {
+                silenceDeadlineMillis = environment.getMonotonicMillis() + MAX_SILENCE_MILLIS;
+            }
             state = State.DOWN;
             // The probe waits in the socket, so a paused gateway answers it as soon as it resumes.
             scheduleRecovery(Duration.ZERO);
@@ -87,6 +102,7 @@ final class GatewayLink {
     void probeGateway(Runnable onFinished) {
         long startMillis = environment.getMonotonicMillis();
         new GatewayClient(environment).probeGateway(endpoint, PROBE_TIMEOUT, result -> {
+            silenceDeadlineMillis = Long.MIN_VALUE;
             if (result instanceof CallResult.Failure<?> failure) {
                 state = failure.code() == ErrorCode.OVERLOADED ? State.DEGRADED : State.DOWN;
                 onFinished.run();

@@ -17,7 +17,7 @@ import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Chooses a client's gateways. It keeps three near ones, however many the acquirer has, and uses the others only while
- * those fail. Gateways that are equally near divide the key space, so that each one's batches go to few shards.
+ * all three fail. Gateways that are equally near divide the key space, so that each one's batches go to few shards.
  */
 public final class GatewayRouter {
     private static final int KEPT_GATEWAYS = 3;
@@ -64,7 +64,8 @@ public final class GatewayRouter {
         int firstIndex = directory.getRangeIndex(partitionKey, preferredCount);
         GatewayLink best = null;
         int bestCost = Integer.MAX_VALUE;
-        for (int offset = 0; offset < orderedLinks.size() && bestCost > 0; offset++) {
+        int eligibleCount = countEligibleLinks();
+        for (int offset = 0; offset < eligibleCount && bestCost > 0; offset++) {
             GatewayLink link =
                     orderedLinks.get(offset < preferredCount ? (firstIndex + offset) % preferredCount : offset);
             // Within one state, an open connection counts most, and then a group of which no member has failed.
@@ -124,7 +125,7 @@ public final class GatewayRouter {
     }
 
     boolean areAllDown() {
-        for (GatewayLink link : orderedLinks) {
+        for (GatewayLink link : orderedLinks.subList(0, countEligibleLinks())) {
             if (link.getState() != GatewayLink.State.DOWN) {
                 return false;
             }
@@ -147,6 +148,16 @@ public final class GatewayRouter {
                     .skip(KEPT_GATEWAYS)
                     .forEach(link -> environment.getNetwork().closeIdleConnection(link.endpoint));
         }
+    }
+
+    private int countEligibleLinks() {
+        List<GatewayLink> keptLinks = listKeptLinks();
+        for (GatewayLink link : keptLinks) {
+            if (!link.hasFailed()) {
+                return keptLinks.size();
+            }
+        }
+        return orderedLinks.size();
     }
 
     /** A gateway that has not been measured counts as near. */

@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.signonce.client.dispatch.PaymentDispatcher;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** Gateway i is in site i mod 3, and the client is in site 1. */
@@ -64,6 +67,33 @@ class GatewayRouterTest {
     }
 
     @Test
+    void usesAFourthGatewayOnlyAfterThreeHaveBeenSilentForSeconds() {
+        DispatchFixture fixture = connectToThreeSites(1, 3);
+        List<Endpoint> kept = listSelectedGateways(fixture, 0);
+        kept.forEach(gateway -> fixture.getMachine(gateway).pause());
+
+        dispatchPayment(fixture);
+        fixture.runMillis(3_000);
+        assertThat(fixture.router.selectGateway(0, kept)).isNull();
+        assertThat(fixture.router.hasUsableGateway()).isFalse();
+
+        fixture.runMillis(1_000);
+        assertThat(fixture.router.hasUsableGateway()).isTrue();
+        assertThat(dispatchPayment(fixture)).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void usesAFourthGatewayAtOnceIfThreeRefuseConnections() {
+        DispatchFixture fixture = connectToThreeSites(1, 3);
+        listSelectedGateways(fixture, 0)
+                .forEach(gateway -> fixture.getMachine(gateway).kill());
+
+        dispatchPayment(fixture);
+
+        assertThat(dispatchPayment(fixture)).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
     void idleClientStopsProbingAndTriesAgainAtItsNextTap() {
         var fixture = new DispatchFixture(1, 1);
         fixture.endpoints.forEach(gateway -> fixture.getMachine(gateway).kill());
@@ -76,6 +106,13 @@ class GatewayRouterTest {
 
         assertThat(fixture.simulation.getEventCount()).isEqualTo(eventCount);
         assertThat(fixture.router.hasUsableGateway()).isTrue();
+    }
+
+    private static PaymentOutcome dispatchPayment(DispatchFixture fixture) {
+        var request = PaymentRequest.ofTerminal(
+                fixture.credential, fixture.payment, fixture.payment.spend().amount(), 300);
+        return fixture.simulation.await(callback -> new PaymentDispatcher(fixture.environment, fixture.router, 100)
+                .dispatch(request, fixture.environment.getMonotonicMillis() + request.timeoutMillis(), callback));
     }
 
     private static DispatchFixture connectToThreeSites(long seed, int groupCount) {
