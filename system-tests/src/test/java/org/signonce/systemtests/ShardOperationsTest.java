@@ -41,6 +41,7 @@ class ShardOperationsTest {
             .committeeSize(1)
             .threshold(1)
             .nodesPerOperator(4)
+            .shardsPerCommittee(4)
             .ledgerMirrors(false)
             .controller(Map.of("rebalance_delay_millis", 2_000))
             .build());
