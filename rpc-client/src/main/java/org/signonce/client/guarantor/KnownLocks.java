@@ -17,6 +17,9 @@ final class KnownLocks {
     /** 48 MiB. */
     private static final int MAX_CAPACITY = 1 << 22;
 
+    /** Two steps reach the maximum: a wallet's cache stays small, and a gateway's stops growing after 16,384 locks. */
+    private static final int GROWTH_FACTOR = 128;
+
     private final long multiplier;
     private int[] fingerprints = new int[INITIAL_CAPACITY];
     private long[] holderMasks = new long[INITIAL_CAPACITY];
@@ -67,14 +70,16 @@ final class KnownLocks {
         return start;
     }
 
-    /** Each bucket becomes two copies of itself; the entries in the wrong copy age out. */
+    /** Each bucket is copied {@link #GROWTH_FACTOR} times; the entries in the wrong copies age out. */
     private void growIfHalfFull() {
         int capacity = fingerprints.length;
         if (capacity < MAX_CAPACITY && ++insertCount > capacity / 2) {
-            fingerprints = Arrays.copyOf(fingerprints, 2 * capacity);
-            holderMasks = Arrays.copyOf(holderMasks, 2 * capacity);
-            System.arraycopy(fingerprints, 0, fingerprints, capacity, capacity);
-            System.arraycopy(holderMasks, 0, holderMasks, capacity, capacity);
+            fingerprints = Arrays.copyOf(fingerprints, GROWTH_FACTOR * capacity);
+            holderMasks = Arrays.copyOf(holderMasks, GROWTH_FACTOR * capacity);
+            for (int start = capacity; start < fingerprints.length; start += capacity) {
+                System.arraycopy(fingerprints, 0, fingerprints, start, capacity);
+                System.arraycopy(holderMasks, 0, holderMasks, start, capacity);
+            }
         }
     }
 
