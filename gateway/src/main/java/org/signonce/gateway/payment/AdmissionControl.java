@@ -68,6 +68,10 @@ public final class AdmissionControl {
                 || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
     }
 
+    public int getMinWindowSize() {
+        return config.minPaymentsInFlight();
+    }
+
     public int getInFlightCount() {
         return suspectPayments.getTotalCount() + otherPayments.getTotalCount();
     }

@@ -22,7 +22,8 @@ final class CompletionWindow {
 
     private final Environment environment;
     private final AdmissionControl admission;
-    private int limit = MIN_SPENDS;
+    private final int minLimit;
+    private int limit;
     private int inFlightCount;
     private long periodIndex;
     private long minLatencyMillis = Long.MAX_VALUE;
@@ -31,15 +32,18 @@ final class CompletionWindow {
     CompletionWindow(Environment environment, AdmissionControl admission) {
         this.environment = environment;
         this.admission = admission;
+        this.minLimit =
+                Math.clamp(admission.getMinWindowSize() / ReversalLimits.PAYMENTS_PER_REVERSAL, MIN_SPENDS, MAX_SPENDS);
+        this.limit = minLimit;
     }
 
     /** Returns how many more spends may start now; negative if too many have. */
     int getFreeCount() {
-        int share = Math.max(1, admission.getInFlightCount() / ReversalLimits.PAYMENTS_PER_REVERSAL);
+        int share = ReversalLimits.computeCongestedShare(admission);
         if (!admission.isCongested()) {
             return limit - inFlightCount;
         }
-        limit = Math.max(MIN_SPENDS, Math.min(limit, 2 * share));
+        limit = Math.max(minLimit, Math.min(limit, 2 * share));
         return Math.min(limit, share) - inFlightCount;
     }
 
@@ -76,7 +80,7 @@ final class CompletionWindow {
         void recordLatency(long latencyMillis) {
             int step = Math.ceilDiv(spendCount, 2);
             if (measureQueueingMillis(latencyMillis) > MAX_QUEUEING_MILLIS) {
-                limit = Math.max(MIN_SPENDS, limit - step);
+                limit = Math.max(minLimit, limit - step);
             } else if (isLimitReached) {
                 limit = Math.min(MAX_SPENDS, limit + step);
             }

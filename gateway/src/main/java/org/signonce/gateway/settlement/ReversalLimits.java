@@ -1,6 +1,7 @@
 package org.signonce.gateway.settlement;
 
 import java.time.Duration;
+import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 
 /** The limits of the path that {@link Reversal} describes. See journal/reversal-state-machine.md. */
@@ -29,4 +30,10 @@ final class ReversalLimits {
     static final int MAX_ANONYMOUS_BACKLOG = BATCH_SIZE / 2;
 
     private ReversalLimits() {}
+
+    /** Returns how many reversals a congested gateway works on at once. Few payments must not starve them. */
+    static int computeCongestedShare(AdmissionControl admission) {
+        return Math.max(
+                1, Math.max(admission.getMinWindowSize(), admission.getInFlightCount()) / PAYMENTS_PER_REVERSAL);
+    }
 }

@@ -193,9 +193,7 @@ final class ReversalSubmitter {
             AdmissionControl admission = dependencies.admission();
             maxBatchSize = Math.clamp(
                     admission.isCongested()
-                            ? Math.max(
-                                    maxBatchSize / 2,
-                                    admission.getInFlightCount() / ReversalLimits.PAYMENTS_PER_REVERSAL)
+                            ? Math.max(maxBatchSize / 2, ReversalLimits.computeCongestedShare(admission))
                             : maxBatchSize + maxBatchSize / 4,
                     ReversalLimits.MIN_BATCH_SIZE,
                     ReversalLimits.BATCH_SIZE);
