@@ -124,7 +124,7 @@ public final class GatewayRouter {
         return orderedLinks.subList(0, Math.min(KEPT_GATEWAYS, orderedLinks.size()));
     }
 
-    boolean areAllDown() {
+    public boolean areAllDown() {
         for (GatewayLink link : orderedLinks.subList(0, countEligibleLinks())) {
             if (link.getState() != GatewayLink.State.DOWN) {
                 return false;

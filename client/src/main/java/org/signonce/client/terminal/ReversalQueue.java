@@ -26,6 +26,8 @@ final class ReversalQueue {
     private static final int FIRST_ROUND_SIZE = 16;
     private static final Duration FIRST_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_DELAY = Duration.ofSeconds(2);
+    /** Spreads the reversals of an outage, which would otherwise all be waiting when the gateways resume. */
+    private static final Duration MAX_OUTAGE_DELAY = Duration.ofSeconds(9);
     /** Later reversals drop their lock proofs, which are most of their memory. The gateway fetches them again. */
     private static final int MAX_QUEUED_WITH_PROOFS = 50_000;
 
@@ -91,7 +93,17 @@ final class ReversalQueue {
     private void scheduleRound() {
         if (!isRoundPending && !queue.isEmpty()) {
             isRoundPending = true;
-            environment.schedule(backoff.nextDelay(), this::sendRound);
+            environment.schedule(backoff.nextDelay(), this::startRound);
+        }
+    }
+
+    /** Gateways that seem down may still take reversals, so the round is only postponed. */
+    private void startRound() {
+        if (router.areAllDown()) {
+            environment.schedule(
+                    Duration.ofMillis(environment.getRandom().nextLong(MAX_OUTAGE_DELAY.toMillis())), this::sendRound);
+        } else {
+            sendRound();
         }
     }
 

@@ -3,10 +3,8 @@ package org.signonce.gateway.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,7 +18,9 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.runtime.metrics.Counter;
+import org.signonce.runtime.production.NettyChannels;
 import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.production.TlsDefaults;
 import org.signonce.runtime.tls.TlsIdentity;
 
 /** Accepts HTTPS connections, authenticates requests, and bounds their buffers. Used on the event loop. */
@@ -49,17 +49,21 @@ final class HttpServer {
     }
 
     ChannelFuture bind(InetSocketAddress address, TlsIdentity identity) throws SSLException {
-        SslContext tlsContext = SslContextBuilder.forServer(identity.privateKey(), identity.certificate())
-                .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+        SslContext tlsContext = TlsDefaults.apply(
+                        SslContextBuilder.forServer(identity.privateKey(), identity.certificate()))
                 .protocols("TLSv1.3", "TLSv1.2")
                 .build();
         environment
                 .getMetrics()
                 .registerGauge("signonce_gateway_http_connections", "Open HTTP connections.", connections::size);
         closeExpiredConnections();
-        return environment
-                .getInboundConnections()
-                .bindServer(address, channel -> acceptConnection(channel, tlsContext));
+        return environment.getInboundConnections().bindServer(address, channel -> {
+            if (NettyChannels.isClosedByPeer(channel)) {
+                var _ = channel.close();
+            } else {
+                acceptConnection(channel, tlsContext);
+            }
+        });
     }
 
     Router getRouter() {

@@ -26,7 +26,10 @@ final class LoadAdvisor {
     private static final double RECOVERY_STEP = 0.015;
 
     /** After a gap, as from a pause of this process, the backlog in the sockets causes failures for about this long. */
-    private static final long RESUMPTION_MILLIS = 800;
+    private static final long RESUMPTION_MILLIS = 1_200;
+
+    /** Shoppers then repeat their taps until about this time, which is sooner than advice would be withdrawn. */
+    private static final long RETRY_WAVE_MILLIS = 3_000;
 
     /** The highest recent throughput halves in 28 s, so it outlasts a short outage. */
     private static final double PEAK_DECAY = 0.995;
@@ -50,7 +53,7 @@ final class LoadAdvisor {
     private double peakAcceptedCount;
     private int cleanPeriodCount;
 
-    private long resumptionEndMillis = Long.MIN_VALUE;
+    private long resumptionMillis = Long.MIN_VALUE;
     private double share = 1;
 
     LoadAdvisor(long nowMillis) {
@@ -86,9 +89,13 @@ final class LoadAdvisor {
         meanAcceptedCount += THROUGHPUT_GAIN * (acceptedCount - meanAcceptedCount);
         peakAcceptedCount = Math.max(meanAcceptedCount, peakAcceptedCount * PEAK_DECAY);
         if (!isActive(nowMillis)) {
-            resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
+            resumptionMillis = nowMillis;
         }
-        share = nowMillis >= resumptionEndMillis && !countedTerminals.isEmpty()
+        boolean isResuming = nowMillis < resumptionMillis + RESUMPTION_MILLIS
+                || (nowMillis < resumptionMillis + RETRY_WAVE_MILLIS
+                        && share == 1
+                        && 2 * acceptedCount >= peakAcceptedCount);
+        share = !isResuming && !countedTerminals.isEmpty()
                 ? Math.clamp(share * Math.pow(computeTargetShare() / share, GAIN), MIN_SHARE, 1)
                 : 1;
         periodStartMillis = nowMillis;

@@ -11,7 +11,8 @@ import org.signonce.runtime.Environment;
  */
 final class CompletionWindow {
     private static final int MIN_SPENDS = 8;
-    private static final int MAX_SPENDS = 384;
+    /** The highest limit, relative to the least window of payments. */
+    private static final double MAX_SHARE = 0.375;
 
     private static final long MAX_QUEUEING_MILLIS = 50;
     /** The lowest latency is taken over the current and the previous period of this length. */
@@ -23,6 +24,7 @@ final class CompletionWindow {
     private final Environment environment;
     private final AdmissionControl admission;
     private final int minLimit;
+    private final int maxLimit;
     private int limit;
     private int inFlightCount;
     private long periodIndex;
@@ -32,8 +34,8 @@ final class CompletionWindow {
     CompletionWindow(Environment environment, AdmissionControl admission) {
         this.environment = environment;
         this.admission = admission;
-        this.minLimit =
-                Math.clamp(admission.getMinWindowSize() / ReversalLimits.PAYMENTS_PER_REVERSAL, MIN_SPENDS, MAX_SPENDS);
+        this.minLimit = Math.max(MIN_SPENDS, admission.getMinWindowSize() / ReversalLimits.PAYMENTS_PER_REVERSAL);
+        this.maxLimit = Math.max(minLimit, (int) (MAX_SHARE * admission.getMinWindowSize()));
         this.limit = minLimit;
     }
 
@@ -82,7 +84,7 @@ final class CompletionWindow {
             if (measureQueueingMillis(latencyMillis) > MAX_QUEUEING_MILLIS) {
                 limit = Math.max(minLimit, limit - step);
             } else if (isLimitReached) {
-                limit = Math.min(MAX_SPENDS, limit + step);
+                limit = Math.min(maxLimit, limit + step);
             }
         }
 

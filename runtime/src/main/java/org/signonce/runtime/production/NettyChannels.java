@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Selects Netty's native epoll transport where it is available, and NIO elsewhere. */
 public final class NettyChannels {
+    private static final int TCP_ESTABLISHED = 1;
+
     private NettyChannels() {}
 
     public static IoHandlerFactory createIoHandlerFactory() {
@@ -30,6 +32,11 @@ public final class NettyChannels {
                 ? socket.tcpInfo().lastDataRecv()
                 : 0;
         return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    }
+
+    /** Returns whether the kernel knows that the peer has closed {@code channel}, as after a timeout in the accept queue. */
+    public static boolean isClosedByPeer(Channel channel) {
+        return channel instanceof EpollSocketChannel socket && socket.tcpInfo().state() != TCP_ESTABLISHED;
     }
 
     static ServerChannel createServerChannel() {

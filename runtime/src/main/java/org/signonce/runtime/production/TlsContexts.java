@@ -1,12 +1,8 @@
 package org.signonce.runtime.production;
 
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.OpenSsl;
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
-import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -101,15 +97,7 @@ final class TlsContexts {
     }
 
     private static SslContext buildContext(SslContextBuilder builder) throws SSLException {
-        // Netty passes the key through an in-memory key store. The default type, PKCS12, runs PBKDF2 for each context.
-        return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
-                .keyStoreType("JKS")
-                // Compressing one small certificate takes a seventh of a handshake.
-                .option(
-                        OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-                        OpenSslCertificateCompressionConfig.newBuilder().build())
-                .protocols("TLSv1.3")
-                .build();
+        return TlsDefaults.apply(builder).protocols("TLSv1.3").build();
     }
 
     /**

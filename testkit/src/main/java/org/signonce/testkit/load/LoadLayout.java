@@ -31,7 +31,9 @@ record LoadLayout(int processCount, int threadsPerProcess) {
                     "each of %d load processes needs a terminal and %d wallets; the file descriptor limit is %d"
                             .formatted(processCount, MIN_WALLETS_PER_THREAD, fileDescriptorLimit));
         }
-        double ratePerThread = areSeparate ? MAX_RATE_PER_SEPARATE_THREAD : MAX_RATE_PER_SHARED_THREAD;
+        double ratePerThread = areSeparate
+                ? MAX_RATE_PER_SEPARATE_THREAD / traffic.bursts().rateMultiplier()
+                : MAX_RATE_PER_SHARED_THREAD;
         // A single worker usually shares its machine with the cluster.
         int neededCount = Math.clamp(
                 (long) Math.ceil(traffic.findMaxRatePerSecond() / worker.count() / ratePerThread),
