@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HostListTest {
     @ParameterizedTest
-    @ValueSource(strings = {"127.0.0.1", "10.0.0.255", "node0", "g0.acme.example", "7seas.example."})
+    @ValueSource(strings = {"127.0.0.1", "10.0.0.255", "host0", "g0.acme.example", "7seas.example."})
     void acceptsAddressesAndNames(String host, @TempDir Path directory) throws IOException {
         assertThat(HostList.read(Files.writeString(directory.resolve("hosts.txt"), host)))
                 .containsExactly(new HostList.Host(host, null));
@@ -28,8 +28,8 @@ class HostListTest {
                 "010.0.0.1",
                 "a..b",
                 "node-",
-                "node0:7100",
-                "node0 7100",
+                "host0:7100",
+                "host0 7100",
                 "a b c"
             })
     void rejectsMalformedHosts(String host, @TempDir Path directory) throws IOException {

@@ -25,11 +25,11 @@ final class LoadAdvisor {
     /** After n periods without failures the load may exceed the highest recent throughput by n * n times this. */
     private static final double RECOVERY_STEP = 0.015;
 
-    /** After a gap, as from a pause of this process, the backlog in the sockets causes failures for about this long. */
-    private static final long RESUMPTION_MILLIS = 1_200;
-
-    /** Shoppers then repeat their taps until about this time, which is sooner than advice would be withdrawn. */
-    private static final long RETRY_WAVE_MILLIS = 3_000;
+    /**
+     * After a gap, as from a pause of this process, the backlog and the shoppers' retries cause failures for up to this
+     * long. Advice would still throttle terminals when they have ended.
+     */
+    private static final long RESUMPTION_MILLIS = 3_000;
 
     /** The highest recent throughput halves in 28 s, so it outlasts a short outage. */
     private static final double PEAK_DECAY = 0.995;
@@ -53,7 +53,7 @@ final class LoadAdvisor {
     private double peakAcceptedCount;
     private int cleanPeriodCount;
 
-    private long resumptionMillis = Long.MIN_VALUE;
+    private long resumptionEndMillis = Long.MIN_VALUE;
     private double share = 1;
 
     LoadAdvisor(long nowMillis) {
@@ -89,13 +89,9 @@ final class LoadAdvisor {
         meanAcceptedCount += THROUGHPUT_GAIN * (acceptedCount - meanAcceptedCount);
         peakAcceptedCount = Math.max(meanAcceptedCount, peakAcceptedCount * PEAK_DECAY);
         if (!isActive(nowMillis)) {
-            resumptionMillis = nowMillis;
+            resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
         }
-        boolean isResuming = nowMillis < resumptionMillis + RESUMPTION_MILLIS
-                || (nowMillis < resumptionMillis + RETRY_WAVE_MILLIS
-                        && share == 1
-                        && 2 * acceptedCount >= peakAcceptedCount);
-        share = !isResuming && !countedTerminals.isEmpty()
+        share = nowMillis >= resumptionEndMillis && !countedTerminals.isEmpty()
                 ? Math.clamp(share * Math.pow(computeTargetShare() / share, GAIN), MIN_SHARE, 1)
                 : 1;
         periodStartMillis = nowMillis;
