@@ -32,6 +32,9 @@ failed taps never leave the terminal, and because the repair of the others waits
 | Admit reversals at a fixed low rate | Terminals repeated them, which cost more than doing them | The rate falls only while payments wait |
 | Lower the advice gradually after the first failures | No gain | Removed |
 | Delay a 503 for terminals that ignore advice | It helps, but the delay was first counted as queueing time | The delay is outside the measurement |
+| Advice speeds up the recovery from a pause | At 20,000/s it took 4 to 5 s with advice from 0.8 s after the pause, and 4 s with advice of at least 60%. The shoppers' retries ended by themselves in 2 s, and terminals were still throttled | No advice for 3 s. The price is a slower recovery near capacity |
+| Terminals may reverse while every gateway is silent | Those requests joined the backlog of the pause | Java terminals spread them over 9 s. This was not measured by itself |
+| Reversals get a share of the payments in flight | On starved machines with few payments, 60 to 240 taps a second were returned, and missed their deadline | The share is that of at least the least window |
 | HTTP terminals reverse one tap at a time | A final reversal takes half a second, so a backlog took minutes | `POST /v1/reversal-batches` |
 
 `FlowControlTest` runs 300 production terminals against gateways whose simulated work costs CPU. It found that a gateway-bound

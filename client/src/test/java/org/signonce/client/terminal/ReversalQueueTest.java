@@ -61,6 +61,23 @@ class ReversalQueueTest {
         assertThat(finishedIds).containsExactly(100L);
     }
 
+    @Test
+    void postponesReversalsWhileAllGatewaysSeemDown() {
+        fixture.endpoints.forEach(gateway -> fixture.getMachine(gateway).pause());
+        fixture.router.probeAll(_ -> {});
+        fixture.runMillis(12_000);
+        assertThat(fixture.router.areAllDown()).isTrue();
+        requestCount = 0;
+
+        addReversals(fixture.credential, 3);
+        assertThat(requestCount).isZero();
+
+        fixture.runMillis(9_000);
+        fixture.endpoints.forEach(gateway -> fixture.getMachine(gateway).resume());
+        fixture.runMillis(12_000);
+        assertThat(finishedIds).containsExactlyInAnyOrder(0L, 1L, 2L);
+    }
+
     /** Adds ten per second. */
     private void addReversals(GatewayCredential credential, int count) {
         for (int index = 0; index < count; index++) {

@@ -58,6 +58,16 @@ class LoadAdvisorTest {
         assertThat(advisor.getAdmitPercent()).isEqualTo(100);
     }
 
+    @Test
+    void advisesOnlyOnceAnOverloadOutlastsTheRetriesOfAPause() {
+        nowMillis += 3_000;
+        runPeriods(14, 3 * CAPACITY_PER_PERIOD, 0);
+        assertThat(advisedPercents).containsOnly(100);
+
+        runPeriods(5, 3 * CAPACITY_PER_PERIOD, 0);
+        assertThat(advisor.getAdmitPercent()).isLessThan(50);
+    }
+
     private void runPeriods(int periodCount, int tapsPerPeriod, int lagPeriods) {
         for (int period = 0; period < periodCount; period++) {
             int followedPercent = advisedPercents.get(Math.max(0, advisedPercents.size() - 1 - lagPeriods));

@@ -30,7 +30,7 @@ import org.signonce.runtime.tls.CertificateAuthority;
 final class LoopbackOperator implements AutoCloseable {
     private static final String ORGANIZATION = "operator";
     private static final String HOST = "127.0.0.1";
-    private static final int NODE_COUNT = 4;
+    private static final int GUARANTOR_COUNT = 4;
 
     private final TestNetwork network;
     private final Path dataDirectory;
@@ -46,14 +46,14 @@ final class LoopbackOperator implements AutoCloseable {
         this.network = network;
         this.dataDirectory = dataDirectory;
         List<NodeEntry> nodes = new ArrayList<>();
-        for (int index = 0; index < NODE_COUNT; index++) {
+        for (int index = 0; index < GUARANTOR_COUNT; index++) {
             String nodeId = "n" + index;
             try (ProductionEnvironment environment = createBuilder(nodeId)
                     .createDataDirectory(dataDirectory.resolve(nodeId))
                     .build()) {
                 environment.runOnLoop(() -> GuarantorNode.initialize(environment.getStorage()));
                 nodes.add(new NodeEntry(nodeId, new Endpoint(ORGANIZATION, HOST, environment.listen(HOST, 0)), false));
-                if (index < NODE_COUNT - 1) {
+                if (index < GUARANTOR_COUNT - 1) {
                     prefill.accept(environment);
                 }
             }

@@ -1,0 +1,29 @@
+package org.signonce.gateway.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.simulated.Simulation;
+
+class CompletionWindowTest {
+    @Test
+    void slowRoundsLeaveAShareOfThePaymentWindow() {
+        Environment environment = new Simulation(1, new NetworkId(Hash.ZERO))
+                .addClientMachine("gateway")
+                .boot();
+        var window = new CompletionWindow(environment, new AdmissionControl(environment, GatewayConfig.DEFAULTS));
+
+        for (int round = 0; round < 20; round++) {
+            CompletionWindow.Slot slot = window.acquireSlot(window.getFreeCount());
+            slot.recordLatency(round == 0 ? 10 : 200);
+            slot.release();
+        }
+
+        assertThat(window.getFreeCount()).isEqualTo(32);
+    }
+}
