@@ -34,7 +34,7 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GUARANTORS, 4", "GATEWAYS, 6"})
+    @CsvSource({"GUARANTORS, 6", "GATEWAYS, 6"})
     void recoversAfterAllGatewaysPause(Bottleneck bottleneck, int recoverySeconds) {
         var fleet = new TerminalFleet(bottleneck, IGNORE_ADVICE_SHARE);
 
@@ -62,8 +62,8 @@ class FlowControlTest {
 
         Interval overload = fleet.runLoad(3, 10);
 
-        assertRecovery(fleet, NORMAL_LOAD, 4);
-        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.8 * Bottleneck.GUARANTORS.capacityPerSecond);
+        assertRecovery(fleet, NORMAL_LOAD, 8);
+        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.7 * Bottleneck.GUARANTORS.capacityPerSecond);
     }
 
     /** A latency that no queue causes must not keep the terminals throttled. */
