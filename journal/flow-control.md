@@ -40,3 +40,24 @@ failed taps never leave the terminal, and because the repair of the others waits
 `FlowControlTest` runs 300 production terminals against gateways whose simulated work costs CPU. It found that a gateway-bound
 overload is much harder than a guarantor-bound one: refusals, reversals and payments then compete for the one thread that decides.
 If no terminal follows the advice, three times the capacity leaves under a tenth of the goodput; that case is the test's control.
+
+## Results
+
+[Performance](../docs/performance.md) has the final runs at 20,000/s: two of three were back at 99% within 3 s of a pause, and one took 5 s.
+In a profile of the first two seconds after a pause, about 29 of 32 cores were busy. A gateway spent 30% in the optimizing compiler, which
+recompiled code that the failures had deoptimized, and at least 12% in the handshakes of HTTP terminals that had reconnected. The load generator
+took as many cores as the gateways, for the same two reasons. Gateways now skip the handshake of a connection that its client has closed.
+A warm-up that includes such a backlog was not tried.
+
+These single runs, on an idle VM without AVX-512, predate the last changes to the advice and were not repeated:
+
+| Offered | Event | Result |
+|---|---|---|
+| 40,000/s | None | 99.997%, p99 119 ms |
+| 32,000/s | All gateways paused for 3 s | 99% after 9 s |
+| 32,000/s | The quorum lost | 99% after 6 s |
+| 32,000/s | Every terminal reconnects | 99% after 10 s |
+| 150,000/s | None | About 22,000/s accepted |
+
+In the simulation, three times the capacity leaves 78 to 88% of it. That figure varies between runs of one seed, which it should not.
+The runs diverge at a vote reply 0.4 s into the overload, and the cause is unknown.
