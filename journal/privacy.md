@@ -47,3 +47,9 @@ tops up, with a perfect guess of that spend, and requires equal answers apart fr
 
 [SECURITY.md](../SECURITY.md#privacy) lists it. The largest part is in the payment's own bytes: the owner's key is stable and the offset is a running total.
 An acquirer is not asked to prove that it was shown a spend; knowing its bytes, with a payment ID that the SDKs draw from 128 random bits, stands for that.
+
+## Measured cost
+
+`68e2c7d` and its parent ran alternately, three times each, on an idle 32-core AMD EPYC VM. The traffic was that of `gates.json` at 12,000/s for
+10 s, with 100,000 wallets, a 30 s warm-up, 1 s batches and a confirmation depth of 2. Every tap succeeded. A transfer took 842 to 873 µs of CPU with access
+control and 845 to 914 µs without. The p99 was 71 to 73 ms and 73 to 75 ms.
