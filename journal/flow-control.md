@@ -61,3 +61,11 @@ These single runs, on an idle VM without AVX-512, predate the last changes to th
 
 In the simulation, three times the capacity leaves 78 to 88% of it. That figure varies between runs of one seed, which it should not.
 The runs diverge at a vote reply 0.4 s into the overload, and the cause is unknown.
+
+Two further experiments, of one run for each setting:
+
+- A faster release of the advice (gain 1, a recovery step of 0.04, or a target excess of 1.1 with a step of 0.03) gave no consistent gain in the simulation.
+- With 6 load threads, the generator's loops were 86 to 96% busy after a pause. With 15 the recovery took over 5 s, and with 9 about 2 s.
+  The generator now sizes its threads for the rate in a burst, which gives 9 at 20,000/s.
+
+In the final runs, each cluster started while the previous run drained. No measured interval overlapped another run.
