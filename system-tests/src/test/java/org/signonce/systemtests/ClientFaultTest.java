@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +50,8 @@ class ClientFaultTest {
         Workload workload = workloadFile == null
                 ? WorkloadFile.parse("workload", WORKLOAD, WorkloadFile.Overrides.NONE)
                 : WorkloadFile.read(Path.of("..").resolve(workloadFile), WorkloadFile.Overrides.NONE);
-        var options = new BenchOptions(directory, null, new WorkerShare(0, 1), null, _ -> {});
+        List<String> progress = new CopyOnWriteArrayList<>();
+        var options = new BenchOptions(directory, null, new WorkerShare(0, 1), null, progress::add);
 
         WorkerResult result =
                 BenchRun.runWorkload(workload, options, List.of(new HttpClients(), new TypeScriptClients()));
@@ -60,6 +62,7 @@ class ClientFaultTest {
         assertThat(report.unsettled()).isZero();
         assertThat(report.faultsInjected()).isPositive();
         assertThat(report.counters())
+                .as(() -> String.join("\n", progress))
                 .containsKeys("http.accepted", "http.failed", "typescript.accepted", "typescript.reversed")
                 .doesNotContainKey("exited_nodes");
     }

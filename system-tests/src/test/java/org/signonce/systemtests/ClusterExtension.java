@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
+import org.opentest4j.TestAbortedException;
 import org.signonce.client.Ledger;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
@@ -35,7 +38,11 @@ import org.signonce.runtime.directory.NetworkDirectory;
  * target/clusters}.
  */
 public final class ClusterExtension
-        implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+        implements BeforeAllCallback,
+                BeforeEachCallback,
+                TestExecutionExceptionHandler,
+                AfterEachCallback,
+                AfterAllCallback {
     /** For any wait that must succeed. It is long because tests run on few, busy cores. */
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
     /** For a tap that must be accepted. */
@@ -178,6 +185,16 @@ public final class ClusterExtension
     @Override
     public void beforeEach(ExtensionContext context) throws Exception {
         cluster.startAll(_ -> {});
+    }
+
+    /** Adds the exit status and log of each node that ended by itself, since a build server keeps only the message. */
+    @Override
+    public void handleTestExecutionException(ExtensionContext context, Throwable failure) throws Throwable {
+        List<String> exits = cluster.describeUnexpectedExits();
+        if (exits.isEmpty() || failure instanceof TestAbortedException) {
+            throw failure;
+        }
+        throw new AssertionError(failure + "\n" + String.join("\n", exits), failure);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -164,9 +165,22 @@ public final class LocalCluster implements AutoCloseable {
         return getProcess(node).findHandle();
     }
 
+    /** Returns the exit status and the end of the log of each node that this object started and something else ended. */
+    public List<String> describeUnexpectedExits() throws IOException {
+        List<String> descriptions = new ArrayList<>();
+        for (NodeSpec node : deployment.nodes()) {
+            OptionalInt exitStatus = getProcess(node).findUnexpectedExitStatus();
+            if (exitStatus.isPresent() && findProcess(node).isEmpty()) {
+                descriptions.add("Node %s exited with status %d. %s"
+                        .formatted(node.name(), exitStatus.getAsInt(), readLogTail(node)));
+            }
+        }
+        return descriptions;
+    }
+
     /** Sends SIGTERM and waits for the exit. A node that does not shut down in time is killed. */
     public void stopNodes(List<NodeSpec> nodes) throws InterruptedException {
-        List<ProcessHandle> handles = findProcesses(nodes);
+        List<ProcessHandle> handles = prepareExits(nodes);
         handles.forEach(ProcessHandle::destroy);
         long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
         for (ProcessHandle handle : handles) {
@@ -177,7 +191,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGKILL to all of {@code nodes} and then waits for their exit. Stopped nodes are ignored. */
     public void killNodes(List<NodeSpec> nodes) throws InterruptedException {
-        List<ProcessHandle> handles = findProcesses(nodes);
+        List<ProcessHandle> handles = prepareExits(nodes);
         handles.forEach(ProcessHandle::destroyForcibly);
         for (ProcessHandle handle : handles) {
             if (!NodeProcess.waitForExit(handle, KILL_TIMEOUT)) {
@@ -274,8 +288,10 @@ public final class LocalCluster implements AutoCloseable {
                         deployment.getNodeDirectory(node).resolve("node.pid")));
     }
 
-    private List<ProcessHandle> findProcesses(List<NodeSpec> nodes) {
-        return nodes.stream().flatMap(node -> findProcess(node).stream()).toList();
+    private List<ProcessHandle> prepareExits(List<NodeSpec> nodes) {
+        return nodes.stream()
+                .flatMap(node -> getProcess(node).prepareExit().stream())
+                .toList();
     }
 
     private String readLogTail(NodeSpec node) throws IOException {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The operating system process of one node. A pid file lets other launchers find it. Thread-safe. */
@@ -19,6 +20,7 @@ final class NodeProcess {
     private final Path logFile;
     private final Path pidFile;
     private @Nullable Process child;
+    private boolean isExitExpected;
 
     NodeProcess(Path configFile, Path logFile, Path pidFile) {
         this.configFile = configFile;
@@ -44,6 +46,7 @@ final class NodeProcess {
                 .redirectErrorStream(true);
         builder.environment().put("CLASSPATH", JvmOptions.getClassPath());
         child = builder.start();
+        isExitExpected = false;
         Files.writeString(pidFile, child.pid() + "\n");
     }
 
@@ -58,6 +61,20 @@ final class NodeProcess {
         } catch (IOException | NumberFormatException neverStarted) {
             return Optional.empty();
         }
+    }
+
+    /** Like {@link #findHandle}, for a caller that is about to end the process. */
+    synchronized Optional<ProcessHandle> prepareExit() {
+        Optional<ProcessHandle> handle = findHandle();
+        isExitExpected |= handle.isPresent();
+        return handle;
+    }
+
+    /** Returns the exit status of the process that this object started last, if it ended without {@link #prepareExit}. */
+    synchronized OptionalInt findUnexpectedExitStatus() {
+        return child == null || child.isAlive() || isExitExpected
+                ? OptionalInt.empty()
+                : OptionalInt.of(child.exitValue());
     }
 
     /** Sends a signal such as {@code STOP} that {@link ProcessHandle} cannot send. */

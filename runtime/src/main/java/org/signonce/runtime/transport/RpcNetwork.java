@@ -77,8 +77,13 @@ public final class RpcNetwork implements Network {
 
     @Override
     public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
-        Registration<?, ?> existing = registrations.putIfAbsent(
-                method.id(), new Registration<>(method, AccessTable.findRule(method), handler));
+        AccessRule<Q, R> rule = AccessTable.findRule(method);
+        if (rule != null && rule.responseFilter() != null && !rule.method().equals(method)) {
+            throw new IllegalArgumentException(
+                    "cannot register %s with other codecs, because its responses are filtered"
+                            .formatted(method.name()));
+        }
+        Registration<?, ?> existing = registrations.putIfAbsent(method.id(), new Registration<>(method, rule, handler));
         if (existing != null) {
             throw new IllegalStateException("cannot register %s: method ID %d belongs to %s"
                     .formatted(method.name(), method.id(), existing.method().name()));

@@ -19,6 +19,7 @@ import org.signonce.cluster.Role;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.testkit.adversary.Adversaries;
 import org.signonce.testkit.fault.FaultSchedule;
 import org.signonce.testkit.load.FloodingTerminal;
@@ -105,7 +106,7 @@ public final class BenchRun implements AutoCloseable {
                 var context = new RunContext(workload, options, cluster);
                 var run = new BenchRun(context, options, extraScenarios)) {
 
-            measurement = run.runPhases();
+            measurement = run.runAndExplainFailure();
             counters = context.getCounters().toSortedMap();
         }
         options.progress().accept("Checking the history");
@@ -129,6 +130,19 @@ public final class BenchRun implements AutoCloseable {
         honestTraffic.close();
         availability.stop();
         faultSchedule.close();
+    }
+
+    /** A client's timeout does not show its cause if that is a node's exit. */
+    private Measurement runAndExplainFailure() throws IOException, InterruptedException {
+        try {
+            return runPhases();
+        } catch (IllegalStateException | CallFailedException failure) {
+            List<String> exits = context.getCluster().describeUnexpectedExits();
+            if (exits.isEmpty()) {
+                throw failure;
+            }
+            throw new IllegalStateException(String.join("\n", exits) + "\n" + failure.getMessage(), failure);
+        }
     }
 
     private Measurement runPhases() throws IOException, InterruptedException {
@@ -195,15 +209,10 @@ public final class BenchRun implements AutoCloseable {
     }
 
     /** A node that ended by itself is a defect even if the quorum hid it from the shoppers. */
-    private void countExitedNodes() {
-        if (options.existingCluster() != null) {
-            return;
-        }
-        for (NodeSpec node : context.getCluster().getDeployment().nodes()) {
-            if (context.getCluster().findProcess(node).isEmpty()) {
-                context.getCounters().increment("exited_nodes");
-                options.progress().accept("Node %s exited unexpectedly".formatted(node.name()));
-            }
+    private void countExitedNodes() throws IOException {
+        for (String description : context.getCluster().describeUnexpectedExits()) {
+            context.getCounters().increment("exited_nodes");
+            options.progress().accept(description);
         }
     }
 

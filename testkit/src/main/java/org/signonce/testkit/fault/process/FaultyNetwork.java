@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.signonce.protocol.access.AccessRule;
+import org.signonce.protocol.access.AccessTable;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -59,10 +61,23 @@ final class FaultyNetwork implements Network {
 
     @Override
     public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
+        AccessRule<Q, R> rule = AccessTable.findRule(method);
+        if (rule != null && rule.responseFilter() != null) {
+            // The access guard filters the response as an object, which is immutable.
+            registerDelayed(method, response -> response, handler);
+            return;
+        }
         // A delayed response is encoded at once, because the handler may change the object after it responds.
         Codec<byte[]> encodedCodec = new Codec<>(ByteWriter::writeRaw, reader -> reader.readRaw(reader.getRemaining()));
-        delegate.register(
+        registerDelayed(
                 new Method<>(method.id(), method.name(), method.access(), method.requestCodec(), encodedCodec),
+                method.responseCodec()::encode,
+                handler);
+    }
+
+    private <Q, R, S> void registerDelayed(Method<Q, S> method, Function<R, S> converter, Handler<Q, R> handler) {
+        delegate.register(
+                method,
                 (caller, request, responder) -> transmit(
                         new Direction(caller.connectionId(), true, siteDelay.apply(caller)),
                         responder,
@@ -70,7 +85,7 @@ final class FaultyNetwork implements Network {
                                 caller,
                                 request,
                                 new DelayedResponder<>(
-                                        method,
+                                        converter,
                                         new Direction(caller.connectionId(), false, siteDelay.apply(caller)),
                                         responder))));
     }
@@ -133,22 +148,22 @@ final class FaultyNetwork implements Network {
         });
     }
 
-    private final class DelayedResponder<R> implements Responder<R> {
-        private final Method<?, R> method;
+    private final class DelayedResponder<R, S> implements Responder<R> {
+        private final Function<R, S> converter;
         private final Direction direction;
-        private final Responder<byte[]> responder;
+        private final Responder<S> responder;
         private boolean isCompleted;
 
-        private DelayedResponder(Method<?, R> method, Direction direction, Responder<byte[]> responder) {
-            this.method = method;
+        private DelayedResponder(Function<R, S> converter, Direction direction, Responder<S> responder) {
+            this.converter = converter;
             this.direction = direction;
             this.responder = responder;
         }
 
         @Override
         public void respond(R response) {
-            byte[] body = method.responseCodec().encode(response);
-            completeOnce(() -> responder.respond(body));
+            S converted = converter.apply(response);
+            completeOnce(() -> responder.respond(converted));
         }
 
         @Override

@@ -9,21 +9,40 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.access.AccessPolicy;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.AccessGuard;
+import org.signonce.runtime.access.LedgerFacts;
+import org.signonce.runtime.access.QuerySigner;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.DiskFile;
@@ -33,6 +52,7 @@ import org.signonce.runtime.tls.CertificateAuthority;
 class FaultyEnvironmentTest {
     private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate("test");
     private static final Method<Empty, Empty> PING = new Method<>(1, "ping", Access.PUBLIC, Empty.CODEC, Empty.CODEC);
+    private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     @TempDir
@@ -95,6 +115,23 @@ class FaultyEnvironmentTest {
                 .isGreaterThan(Duration.ofHours(23).toMillis());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void shouldLetTheAccessGuardFilterAResponse(int delayMillis) {
+        siteDelay = Duration.ofMillis(delayMillis);
+        SigningKey ownerKey = SigningKey.generate(new Random(1));
+        var lock = new Lock(new LockTerms(ownerKey.getPublicKey(), 0, 1), 100, Hash.ZERO);
+        var status = new LockStatus(lock, null, IntervalSet.EMPTY, LockStatus.State.OPEN, 0);
+        server.runOnLoop(() -> {
+            installPrivateGuard();
+            wrapped.getNetwork().register(LedgerMethods.GET_LOCK, (_, _, responder) -> responder.respond(status));
+        });
+
+        assertThat(queryLock(ownerKey).getOrThrow()).isEqualTo(status.encode());
+        assertThatThrownBy(queryLock(SigningKey.generate(new Random(2)))::getOrThrow)
+                .hasMessageStartingWith(ErrorCode.NOT_FOUND.name());
+    }
+
     @Test
     void shouldKeepSyncedBytesAndUndoTheRestAtAPowerLoss() throws IOException {
         Disk disk = wrapped.getStorage().getDisk();
@@ -120,6 +157,37 @@ class FaultyEnvironmentTest {
         assertThatThrownBy(server.getTermination()::join).rootCause().hasMessageContaining("No space left");
     }
 
+    private void installPrivateGuard() {
+        PublicKey issuer = SigningKey.generate(new Random(3)).getPublicKey();
+        var network = new NetworkDirectory(
+                new NetworkParameters(
+                        NETWORK_ID,
+                        issuer,
+                        issuer,
+                        0,
+                        1_000,
+                        1,
+                        NetworkParameters.DEFAULT_ACCEPT_MARGIN_MILLIS,
+                        NetworkParameters.DEFAULT_LOCK_LIFETIME_MILLIS),
+                List.of(),
+                List.of(),
+                List.of(new Committee(0, List.of(issuer), 1)),
+                List.of(new NetworkDirectory.LedgerPartition(
+                        new Endpoint("ledger", endpoint.host(), endpoint.port()), null)),
+                List.of(),
+                List.of());
+        var policy = new AccessPolicy(1, /* isPrivate= */ true, List.of(), List.of());
+        server.installGuard(new AccessGuard(server, network, "test", () -> policy, LedgerFacts.NONE));
+    }
+
+    private CallResult<byte[]> queryLock(SigningKey readerKey) {
+        var signer = new QuerySigner(client, NETWORK_ID);
+        signer.setReaderKey(() -> readerKey);
+        return client.<CallResult<LockStatus>>await(callback -> signer.sendQuery(
+                        endpoint, EncodedRequest.of(LedgerMethods.GET_LOCK, Hash.ZERO), List.of(), TIMEOUT, callback))
+                .map(LockStatus::encode);
+    }
+
     private static ByteBuffer createBytes(int value, int length) {
         byte[] bytes = new byte[length];
         Arrays.fill(bytes, (byte) value);
@@ -127,7 +195,7 @@ class FaultyEnvironmentTest {
     }
 
     private static EnvironmentBuilder createBuilder() {
-        return ProductionEnvironment.builder("test", new NetworkId(Hash.ZERO))
+        return ProductionEnvironment.builder("test", NETWORK_ID)
                 .trustOrganization("test", AUTHORITY.getCertificatePem())
                 .setIdentity(AUTHORITY.issue("node"));
     }
