@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
@@ -42,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Deployment deployment;
     private final Map<NodeSpec, NodeProcess> processes = new ConcurrentHashMap<>();
     private final Map<NodeSpec, LaunchOptions> launchOptions = new ConcurrentHashMap<>();
+    private final List<String> commonJvmOptions = new CopyOnWriteArrayList<>();
     private final ClassDataArchive archive = new ClassDataArchive();
     private final @Nullable PortReservation ports;
     private @Nullable Watchdog watchdog;
@@ -109,6 +111,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Sets how every later start of {@code node} through this object runs it. */
     public void setLaunchOptions(NodeSpec node, LaunchOptions options) {
         launchOptions.put(node, options);
+    }
+
+    /** Adds {@code options} to every later start of any node through this object. */
+    public void addJvmOptions(List<String> options) {
+        commonJvmOptions.addAll(options);
     }
 
     /** Starts every node that is not running and waits until all are ready. */
@@ -272,6 +279,7 @@ public final class LocalCluster implements AutoCloseable {
         if (JvmOptions.isSmallMachine()) {
             options.add(archive.createJvmOption(getClassListFile(node)));
         }
+        options.addAll(commonJvmOptions);
         return options;
     }
 

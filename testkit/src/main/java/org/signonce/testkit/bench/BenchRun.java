@@ -68,6 +68,9 @@ public final class BenchRun implements AutoCloseable {
         this.scenarios = new ArrayList<>(Adversaries.createScenarios(context.getWorkload()));
         scenarios.addAll(extraScenarios);
         if (context.getWorkload().measureLiveHeap()) {
+            if (options.existingCluster() != null) {
+                throw new ConfigException("measure_live_heap needs a private cluster", null);
+            }
             scenarios.add(
                     new LiveHeapSampler(context, options.getClientDirectory().resolveSibling("heap")));
         }
