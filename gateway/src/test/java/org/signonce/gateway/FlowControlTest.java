@@ -34,7 +34,7 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GUARANTORS, 6", "GATEWAYS, 6"})
+    @CsvSource({"GUARANTORS, 4", "GATEWAYS, 6"})
     void recoversAfterAllGatewaysPause(Bottleneck bottleneck, int recoverySeconds) {
         var fleet = new TerminalFleet(bottleneck, IGNORE_ADVICE_SHARE);
 
@@ -62,8 +62,8 @@ class FlowControlTest {
 
         Interval overload = fleet.runLoad(3, 10);
 
-        assertRecovery(fleet, NORMAL_LOAD, 8);
-        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.7 * Bottleneck.GUARANTORS.capacityPerSecond);
+        assertRecovery(fleet, NORMAL_LOAD, 4);
+        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.8 * Bottleneck.GUARANTORS.capacityPerSecond);
     }
 
     /** A latency that no queue causes must not keep the terminals throttled. */
@@ -78,6 +78,18 @@ class FlowControlTest {
         fleet.fixture.setBehavior(Behavior.HONEST, 0, 1, 2);
 
         assertRecovery(fleet, 0.1, 3);
+    }
+
+    @Test
+    void overloadRepeatsExactlyForOneSeed() {
+        assertThat(traceOverload()).isEqualTo(traceOverload());
+    }
+
+    private static long traceOverload() {
+        var fleet = new TerminalFleet(Bottleneck.GUARANTORS, IGNORE_ADVICE_SHARE);
+        fleet.runLoad(NORMAL_LOAD, 1);
+        fleet.runLoad(3, 2);
+        return fleet.fixture.simulation.getTraceHash();
     }
 
     private static void pauseGateways(TerminalFleet fleet) {

@@ -14,11 +14,21 @@ public final class SignatureBatch {
     private static final ThreadLocal<VectorBatchVerifier> VERIFIER =
             ThreadLocal.withInitial(() -> new VectorBatchVerifier());
 
+    private static volatile boolean producesHints = true;
+
     private final List<SignedDigest> entries = new ArrayList<>();
 
     /** Returns whether this process has measured vector verification to be faster, and uses it. */
     public static boolean isVectorized() {
         return VectorWarmUp.isEnabled();
+    }
+
+    /**
+     * Makes no batch of this process pass on a hint. Only the vector code computes hints, so messages otherwise depend on when
+     * the JVM compiled it. A simulation needs messages that depend on its seed alone.
+     */
+    public static void disableHints() {
+        producesHints = false;
     }
 
     /** Adds a signature and returns its index in the result of {@link #verify}. */
@@ -43,7 +53,7 @@ public final class SignatureBatch {
     public boolean[] verify(ObjIntConsumer<SignatureHint> hintConsumer) {
         boolean[] valid = new boolean[entries.size()];
         if (valid.length >= MIN_VECTOR_BATCH_SIZE && SignatureSupport.requestVectorCode(valid.length)) {
-            verifyInChunks(valid, hintConsumer);
+            verifyInChunks(valid, producesHints ? hintConsumer : (_, _) -> {});
             return valid;
         }
         for (int index = 0; index < valid.length; index++) {

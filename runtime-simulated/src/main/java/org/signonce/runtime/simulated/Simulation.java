@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SignatureBatch;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.Endpoint;
 
@@ -71,6 +72,7 @@ public final class Simulation {
     }
 
     public Simulation(long seed, NetworkId networkId) {
+        SignatureBatch.disableHints();
         this.seed = seed;
         this.networkId = networkId;
         this.random = new SplittableRandom(seed);
