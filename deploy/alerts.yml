@@ -8,6 +8,25 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down or still catching up.", runbook: "A node is down"}
+      # A dead node exports nothing, so these two rules use only the result of the scrape.
+      - alert: OrganizationDown
+        expr: max by (organization) (up{job="signonce"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Every node of {{ $labels.organization }} is down.", runbook: "A node is down"}
+      - alert: LedgerNodeDown
+        expr: up{job="signonce", organization="ledger"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No batch is sealed while {{ $labels.instance }} is down.", runbook: "The ledger is stalled"}
+      - alert: CertificateExpiring
+        expr: signonce_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days.", runbook: "A certificate expires"}
+      - alert: CertificateExpiryImminent
+        expr: signonce_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 7 days.", runbook: "A certificate expires"}
       - alert: ShardNotSigning
         expr: signonce_shards{state="recovering"} > 0
         for: 1m
@@ -62,7 +81,8 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Accepted payments have waited 10 minutes for the ledger.", runbook: "The ledger is stalled"}
       - alert: LedgerStalled
-        expr: changes(signonce_ledger_sealed_height[5m]) == 0
+        expr: changes(signonce_ledger_sealed_height[3m]) == 0
+        for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has sealed no batch for 5 minutes.", runbook: "The ledger is stalled"}
       - alert: LedgerMirrorUnreachable
@@ -84,8 +104,26 @@ groups:
         expr: signonce_storage_damage_total > 0 unless signonce_storage_damage_total == signonce_storage_damage_total offset 1d
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found a damaged file in the last day.", runbook: "Stored data is damaged"}
+      - alert: OperatorConvicted
+        expr: max by (organization) (signonce_operator_convicted) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The votes of {{ $labels.organization }} no longer count.", runbook: "An operator has equivocated"}
+      - alert: ClaimsAgainstBond
+        expr: max by (organization) (signonce_operator_pending_claim_amount) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The bond of {{ $labels.organization }} faces claims of {{ $value }}.", runbook: "A payment became a claim"}
+      - alert: BondBelowMinimum
+        expr: max by (organization) (signonce_operator_required_bond_amount - signonce_operator_bond_amount) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The bond of {{ $labels.organization }} lacks {{ $value }}.", runbook: "A committee takes no new locks"}
+      - alert: ConvictedCommitteeMember
+        expr: signonce_ledger_convicted_members > 0 and signonce_ready == 1
+        labels: {severity: critical}
+        annotations: {summary: "A committee with a convicted member is not retired.", runbook: "An operator has equivocated"}
+      # It compares with the last sample before the past hour, or with 0, so that a gap in the scrapes hides nothing.
       - alert: EquivocationEvidence
-        expr: delta(signonce_watchtower_evidence[15m]) > 0
+        expr: signonce_watchtower_evidence > 0 unless signonce_watchtower_evidence == last_over_time(signonce_watchtower_evidence[1d] offset 1h)
         labels: {severity: critical}
         annotations: {summary: "An operator has voted for conflicting spends.", runbook: "An operator has equivocated"}
       - alert: AcceptedPaymentBecameClaim

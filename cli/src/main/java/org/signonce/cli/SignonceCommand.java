@@ -2,12 +2,15 @@ package org.signonce.cli;
 
 import java.nio.file.Path;
 import org.signonce.cli.cluster.AccessCommand;
+import org.signonce.cli.cluster.AccountCommand;
 import org.signonce.cli.cluster.AcquirerCommand;
 import org.signonce.cli.cluster.ArchiveCommand;
 import org.signonce.cli.cluster.BondCommand;
+import org.signonce.cli.cluster.CertificateCommand;
 import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.CommitteeCommand;
 import org.signonce.cli.cluster.ConsoleCommand;
+import org.signonce.cli.cluster.KeysCommand;
 import org.signonce.cli.cluster.NodeCommand;
 import org.signonce.cli.cluster.OperatorCommand;
 import org.signonce.cli.cluster.PolicyCommand;
@@ -43,8 +46,11 @@ import picocli.CommandLine.ScopeType;
             ProcessCommands.Start.class,
             ShardCommand.class,
             NodeCommand.class,
+            CertificateCommand.class,
+            KeysCommand.class,
             OperatorCommand.class,
             CommitteeCommand.class,
+            AccountCommand.class,
             BondCommand.class,
             PolicyCommand.class,
             AccessCommand.class,

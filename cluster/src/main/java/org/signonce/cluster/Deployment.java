@@ -75,6 +75,16 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
         return listNodes(role).stream().filter(node -> node.group() == group).toList();
     }
 
+    public List<String> listOrganizationNames() {
+        return nodes.stream().map(NodeSpec::organization).distinct().toList();
+    }
+
+    public List<NodeSpec> listOrganizationNodes(String organization) {
+        return nodes.stream()
+                .filter(node -> node.organization().equals(organization))
+                .toList();
+    }
+
     public List<String> listOperatorNames() {
         return listNodes(Role.GUARANTOR).stream()
                 .map(NodeSpec::organization)
@@ -104,11 +114,11 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
                 Stream.concat(nodes.stream(), Stream.of(node)).toList());
     }
 
-    public Deployment withoutNode(NodeSpec node) {
+    public Deployment withoutNodes(List<NodeSpec> removed) {
         return new Deployment(
                 directory,
                 topology,
-                nodes.stream().filter(other -> !other.equals(node)).toList());
+                nodes.stream().filter(node -> !removed.contains(node)).toList());
     }
 
     public Path getNetworkFile() {
@@ -125,6 +135,10 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
 
     public Path getConfigFile(NodeSpec node) {
         return getNodeDirectory(node).resolve(OrganizationDirectory.CONFIG_FILE);
+    }
+
+    public Path getTlsFile(NodeSpec node) {
+        return getNodeDirectory(node).resolve(OrganizationDirectory.TLS_FILE);
     }
 
     public Path getDataDirectory(NodeSpec node) {
@@ -145,6 +159,16 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
 
     public NetworkDirectory readNetworkDirectory() {
         return NetworkDirectory.read(getNetworkFile());
+    }
+
+    /** Puts the current CA certificate of {@code organization} into the network file and into every node's copy of it. */
+    public void updateNetworkFiles(String organization) {
+        String certificate = getOrganization(organization).readAuthority().getCertificatePem();
+        Stream.concat(Stream.of(directory), nodes.stream().map(this::getNodeDirectory))
+                .map(parent -> parent.resolve(OrganizationDirectory.NETWORK_FILE))
+                .filter(Files::exists)
+                .forEach(file ->
+                        Json.write(file, NetworkDirectory.read(file).withCaCertificate(organization, certificate)));
     }
 
     public SigningKey readIssuerKey() {

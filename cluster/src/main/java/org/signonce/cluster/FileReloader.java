@@ -18,16 +18,15 @@ public final class FileReloader {
     private FileReloader() {}
 
     public static <T> void watchFile(Environment environment, Supplier<T> reader, Consumer<T> listener) {
-        scheduleReload(environment, environment.getStorage().createIoQueue(), reader, listener);
+        watchFile(environment, environment.getStorage().createIoQueue(), reader, listener);
     }
 
-    private static <T> void scheduleReload(
-            Environment environment, IoQueue queue, Supplier<T> reader, Consumer<T> listener) {
+    public static <T> void watchFile(Environment environment, IoQueue queue, Supplier<T> reader, Consumer<T> listener) {
         environment.schedule(
                 RELOAD_INTERVAL,
                 () -> queue.submit(() -> tryRead(reader), content -> {
                     content.ifPresent(listener);
-                    scheduleReload(environment, queue, reader, listener);
+                    watchFile(environment, queue, reader, listener);
                 }));
     }
 

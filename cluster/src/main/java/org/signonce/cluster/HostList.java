@@ -50,11 +50,21 @@ public final class HostList {
         return hosts;
     }
 
+    public static String requireHost(String host) {
+        if (!isHost(host)) {
+            throw new IllegalArgumentException(
+                    "host must be a host name or IPv4 address without a port, got '%s'".formatted(host));
+        }
+        return host;
+    }
+
+    private static boolean isHost(String text) {
+        return IPV4_ADDRESS.matcher(text).matches() || HOST_NAME.matcher(text).matches();
+    }
+
     private static Host parseHost(Path file, String line) {
         Matcher matcher = LINE.matcher(line);
-        if (!matcher.matches()
-                || !(IPV4_ADDRESS.matcher(matcher.group(1)).matches()
-                        || HOST_NAME.matcher(matcher.group(1)).matches())) {
+        if (!matcher.matches() || !isHost(matcher.group(1))) {
             throw new IllegalArgumentException(
                     "%s: '%s' is not a host name or IPv4 address; write HOST or HOST SITE on each line, without a port"
                             .formatted(file, line));

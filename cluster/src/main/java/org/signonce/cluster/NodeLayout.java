@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.signonce.cluster.HostList.Host;
@@ -78,11 +79,13 @@ public final class NodeLayout {
         return nodes;
     }
 
-    /** Returns an additional node of an operator. The name of a removed node is not reused while its directory exists. */
-    public static NodeSpec createNextNode(Deployment deployment, String operatorName, String host, int firstPort) {
+    /** Returns an additional node of an operator. Its name is not among {@code revokedNames}, and has no directory. */
+    public static NodeSpec createNextNode(
+            Deployment deployment, String operatorName, Set<String> revokedNames, String host, int firstPort) {
         NodeSpec last = deployment.listOperatorNodes(operatorName).getLast();
         int index = last.index() + 1;
-        while (Files.exists(deployment.getNodesDirectory().resolve(getNodeName(operatorName, index)))) {
+        while (revokedNames.contains(getNodeName(operatorName, index))
+                || Files.exists(deployment.getNodesDirectory().resolve(getNodeName(operatorName, index)))) {
             index++;
         }
         return createGuarantor(

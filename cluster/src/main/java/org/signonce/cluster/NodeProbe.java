@@ -33,6 +33,11 @@ public final class NodeProbe {
         return fetchStatusField(node, "access");
     }
 
+    /** Returns what {@code node} waits for, or null if it is ready or does not answer. */
+    public static @Nullable String fetchUnreadyReason(NodeSpec node) {
+        return fetchStatusField(node, "not_ready_reason");
+    }
+
     private static @Nullable String fetchStatusField(NodeSpec node, String fieldName) {
         try {
             return Json.getMapper()

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
@@ -17,10 +19,11 @@ public record OrganizationDirectory(Path path) {
     public static final String NETWORK_FILE = "network.json";
     public static final String CONFIG_FILE = "node.json";
     public static final String DATA_DIRECTORY = "data";
+    public static final String TLS_FILE = "tls.pem";
 
     private static final String AUTHORITY_FILE = "ca.pem";
+    private static final String NEXT_AUTHORITY_FILE = "next-ca.pem";
     private static final String ADMIN_FILE = "admin.pem";
-    private static final String TLS_FILE = "tls.pem";
 
     /**
      * The values in {@code node.json} that do not follow from the node's name and address.
@@ -39,8 +42,8 @@ public record OrganizationDirectory(Path path) {
             throw new FileAlreadyExistsException(path.toString(), null, "keys are never overwritten");
         }
         CertificateAuthority authority = CertificateAuthority.generate(organization);
-        authority.write(path.resolve(AUTHORITY_FILE));
-        authority.issue("admin").write(path.resolve(ADMIN_FILE));
+        writeAuthority(authority);
+        issueAdminIdentity(authority);
         if (role != Role.WATCHTOWER) {
             KeyFiles.generateSecret(path.resolve(KeyFiles.SIGNING_KEY));
         }
@@ -56,6 +59,45 @@ public record OrganizationDirectory(Path path) {
 
     public CertificateAuthority readAuthority() {
         return CertificateAuthority.read(path.resolve(AUTHORITY_FILE));
+    }
+
+    public void writeAuthority(CertificateAuthority authority) {
+        authority.write(path.resolve(AUTHORITY_FILE));
+    }
+
+    /** Returns the CA of an unfinished replacement. */
+    public Optional<CertificateAuthority> findNextAuthority() {
+        return Optional.of(path.resolve(NEXT_AUTHORITY_FILE))
+                .filter(Files::exists)
+                .map(CertificateAuthority::read);
+    }
+
+    public CertificateAuthority readOrGenerateNextAuthority(String organization) {
+        return findNextAuthority().orElseGet(() -> {
+            CertificateAuthority next = CertificateAuthority.generate(organization);
+            next.write(path.resolve(NEXT_AUTHORITY_FILE));
+            return next;
+        });
+    }
+
+    /** Replaces the CA by the next one. */
+    public void promoteNextAuthority() throws IOException {
+        Files.move(path.resolve(NEXT_AUTHORITY_FILE), path.resolve(AUTHORITY_FILE), StandardCopyOption.ATOMIC_MOVE);
+        AtomicFiles.syncPath(path);
+    }
+
+    /** Returns the PEM certificates of the CA and of the next one. */
+    public String readCaCertificates() {
+        return readAuthority().getCertificatePem()
+                + findNextAuthority()
+                        .map(CertificateAuthority::getCertificatePem)
+                        .orElse("");
+    }
+
+    public TlsIdentity issueAdminIdentity(CertificateAuthority authority) {
+        TlsIdentity identity = authority.issue(CertificateAuthority.ADMINISTRATOR_NAME);
+        identity.write(path.resolve(ADMIN_FILE));
+        return identity;
     }
 
     public TlsIdentity readAdminIdentity() {

@@ -34,6 +34,7 @@ import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
+import org.signonce.runtime.access.AnnouncementReplica;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.rpc.Endpoint;
@@ -115,6 +116,7 @@ public final class GatewayNode implements Node {
                         config.maxHedgeDelayMillis(),
                         peers,
                         config.minQuorumOverlap()));
+        new AnnouncementReplica(environment, directory, receiver.getAnnouncements()).start();
         LedgerClient ledger = createLedgerClient(environment, Duration.ZERO);
         Authorizer authorizer = new Authorizer(tokens);
         AdmissionControl admission = new AdmissionControl(environment, config);
@@ -226,11 +228,7 @@ public final class GatewayNode implements Node {
     }
 
     @Override
-    public boolean isReady() {
-        return findUnreadyReason() == null;
-    }
-
-    private @Nullable String findUnreadyReason() {
+    public @Nullable String findUnreadyReason() {
         if (components == null) {
             return "the gateway has not started";
         }
@@ -255,10 +253,6 @@ public final class GatewayNode implements Node {
     public Map<String, Object> getStatus() {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("group_index", groupIndex);
-        String unreadyReason = findUnreadyReason();
-        if (unreadyReason != null) {
-            status.put("not_ready_reason", unreadyReason);
-        }
         if (components != null) {
             status.put("registered_merchants", components.merchants.countRegisteredMerchants());
             status.put("min_quorum_overlap", config.minQuorumOverlap());

@@ -94,9 +94,7 @@ class GroupStateTest {
 
         assertNoPaymentIsAccepted(0);
         assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
-        assertThat(fixture.gateways[0].getStatus().get("not_ready_reason"))
-                .asString()
-                .contains("convictions");
+        assertThat(fixture.gateways[0].findUnreadyReason()).asString().contains("convictions");
         fixture.startGateway(1);
         fixture.awaitReady();
         assertNoPaymentIsAccepted(0);

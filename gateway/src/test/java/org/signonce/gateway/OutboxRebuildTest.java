@@ -77,9 +77,7 @@ class OutboxRebuildTest {
         fixture.restartGateway(0, false);
         fixture.runBatches(3);
 
-        assertThat(fixture.gateways[0].getStatus().get("not_ready_reason"))
-                .asString()
-                .contains("outboxes");
+        assertThat(fixture.gateways[0].findUnreadyReason()).asString().contains("outboxes");
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.startGateway(1);
         fixture.awaitReady();

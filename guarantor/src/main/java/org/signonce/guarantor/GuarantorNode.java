@@ -98,10 +98,11 @@ public final class GuarantorNode implements Node {
 
     /** Returns whether every shard has members, and this process serves each shard that names its node. */
     @Override
-    public boolean isReady() {
-        return components != null
-                && components.replicas().isCaughtUp()
-                && !components.follower().isCatchingUp();
+    public @Nullable String findUnreadyReason() {
+        if (components == null || !components.replicas().isCaughtUp()) {
+            return "waiting for the shard map's leader to assign or repair this node's shards; see 'signonce shard list'";
+        }
+        return components.follower().isCatchingUp() ? "reading the spends that the ledger has settled" : null;
     }
 
     @Override

@@ -62,6 +62,10 @@ final class LedgerMetrics {
                     "Committees that are closed because a bond is below the minimum",
                     countCommittees(NetworkPolicy.CommitteeState.UNDERBONDED)),
             new Gauge(
+                    "convicted_members",
+                    "Convicted operators that are in a committee that is not retired",
+                    LedgerMetrics::countConvictedMembers),
+            new Gauge(
                     "log_bytes",
                     "The size of the log",
                     partition -> partition.getLog().getTail().endPosition()),
@@ -109,5 +113,9 @@ final class LedgerMetrics {
         return partition -> partition.getView().getPolicy().committees().stream()
                 .filter(committee -> committee.state() == state)
                 .count();
+    }
+
+    private static long countConvictedMembers(Partition partition) {
+        return partition.getView().getRegistry().countConvictedMembers();
     }
 }

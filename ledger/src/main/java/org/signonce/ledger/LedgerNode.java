@@ -162,9 +162,14 @@ public final class LedgerNode implements Node {
 
     /** A node with a new disk serves before it is ready: while it copies the history, the peer must stay up. */
     @Override
-    public boolean isReady() {
+    public @Nullable String findUnreadyReason() {
         boolean isServing = partition != null ? partition.isAvailable() : follower != null && follower.hasCaughtUp();
-        return isServing && replica != null && replica.isComplete();
+        if (!isServing) {
+            return "replaying the log, or waiting for the other node of partition " + partitionIndex;
+        }
+        return replica != null && replica.isComplete()
+                ? null
+                : "copying the history from the other node of partition " + partitionIndex;
     }
 
     @Override

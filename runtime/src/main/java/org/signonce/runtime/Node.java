@@ -1,6 +1,7 @@
 package org.signonce.runtime;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A server role. All methods are called on the event loop of the node's {@link Environment}. */
 public interface Node {
@@ -8,7 +9,13 @@ public interface Node {
     void start();
 
     /** Returns whether the node has caught up and serves requests. */
-    boolean isReady();
+    default boolean isReady() {
+        return findUnreadyReason() == null;
+    }
+
+    /** Returns what the node waits for, in an operator's terms, or null if it is ready. */
+    @Nullable
+    String findUnreadyReason();
 
     /** Returns a description for operators, with snake_case keys and values that Jackson can serialize. */
     Map<String, Object> getStatus();

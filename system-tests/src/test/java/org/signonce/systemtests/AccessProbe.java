@@ -22,6 +22,7 @@ import org.signonce.protocol.Vote;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.access.AccessTable;
+import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.access.SignedQuery;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.CompletionRequest;
@@ -42,6 +43,7 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
@@ -215,6 +217,15 @@ final class AccessProbe implements AutoCloseable {
     private void queryNetwork() throws Exception {
         callMethod(AccessMethods.GET_CHALLENGE, Empty.INSTANCE);
         callMethod(AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE);
+        callMethod(AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO);
+        callMethod(
+                AccessMethods.PUT_ANNOUNCEMENT,
+                OperatorAnnouncement.sign(
+                        networkId,
+                        1,
+                        new OperatorRecord(ownKey.getPublicKey(), "operator-0", "", List.of()),
+                        List.of(),
+                        ownKey));
         callMethod(AccessMethods.SET_ACCESS_POLICY, new AccessPolicy(1_000, false, List.of(), List.of()));
         callMethod(GuarantorMethods.GET_ROUTING_TABLE, Empty.INSTANCE);
         callMethod(LedgerMethods.GET_TIME, Hash.ZERO);

@@ -1,5 +1,7 @@
 package org.signonce.systemtests;
 
+import java.util.List;
+import org.signonce.cluster.NodeProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
@@ -167,23 +169,9 @@ class BondCommandTest {
     @Test
     @Order(7)
     void interruptedRegistrationsAreCompletedByTheSameCommand() throws Exception {
-        Path directory = CLUSTER.createDirectory("acme");
-        Path networkFile = CLUSTER.getDeployment().getNetworkFile();
-        Path hostFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1\n".repeat(4));
-        Path operatorDirectory = directory.resolve("operator");
-        CommandResult.runCommand(
-                        "operator",
-                        "create",
-                        "acme",
-                        "--network",
-                        networkFile,
-                        "--hosts",
-                        hostFile,
-                        "--cluster",
-                        operatorDirectory)
-                .requireSuccess();
+        JoinedOperator acme = JoinedOperator.generateFiles(CLUSTER, "acme");
         Object[][] registrations = {
-            {"operator", "register", operatorDirectory.resolve("operator.json")},
+            {"operator", "register", acme.getPublicFile()},
             {"committee", "register", 2, "--operators", "operator-0,operator-1,operator-2,operator-3"}
         };
         for (Object[] registration : registrations) {
@@ -192,6 +180,43 @@ class BondCommandTest {
             CLUSTER.runCommand(registration).requireSuccess();
             assertRefused("already_registered", "refused", registration);
         }
+    }
+
+    @Test
+    @Order(8)
+    void operatorLeavesWithItsBondOnceItsLiabilityHasEnded() throws Exception {
+        JoinedOperator beta = JoinedOperator.generateFiles(CLUSTER, "beta");
+        CLUSTER.runCommand("operator", "register", beta.getPublicFile()).requireSuccess();
+        Path keyFile = beta.postBond();
+        assertThat(CLUSTER.runCommand("operator", "retire", "operator-3").stderr()).contains("pass --successor");
+        CLUSTER.runCommand("operator", "retire", "operator-3", "--successor", "beta").requireSuccess();
+        assertThat(beta.runCommand("operator", "leave", "beta").stderr()).contains("operator retire beta");
+        assertThat(beta.runCommand("bond", "release", "beta").stderr()).contains("retirement of committees [3]");
+        assertThat(beta.runCommand("operator", "retire", "beta").stderr()).contains("only the issuer");
+        assertRefused("unauthorized", "not the issuer's", "bond", "release", "operator-3", "--issuer-key", beta.directory().resolve("organizations/beta/signing.key"));
+
+        for (String expected : List.of("Replaced committee 3 by 4, 4-of-4", "beta can leave")) {
+            assertThat(CLUSTER.runCommand("operator", "retire", "beta", "--successor", "operator-3").requireSuccess().stdout()).startsWith(expected);
+        }
+        waitUntil("the operator has left", () -> {
+            CommandResult result = beta.runCommand("operator", "leave", "beta");
+            assertThat(result.exitCode()).as(result.toString()).isIn(ExitCode.OK, ExitCode.UNAVAILABLE);
+            return result.exitCode() == ExitCode.OK;
+        });
+
+        assertThat(beta.runCommand("account", "show", "--key-file", keyFile).stdout()).contains("has 1000000 available");
+        PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
+        beta.runCommand("account", "transfer", "--key-file=" + keyFile, "--to=" + recipient.toChecksummedHex(), "--amount=600").requireSuccess();
+        assertThat(getBalance(recipient)).isEqualTo(600);
+    }
+
+    @Test
+    @Order(9)
+    void guarantorExportsItsBondAndTheMinimum() throws Exception {
+        NodeSpec node = CLUSTER.getDeployment().getNode("operator-2-0");
+        String expected = "signonce_operator_bond_amount %d.0".formatted(showBond("operator-2").get("amount").asLong());
+
+        waitUntil("the node has polled the ledger", () -> NodeProbe.fetchPage(node, "/metrics").lines().toList().containsAll(List.of(expected, "signonce_operator_required_bond_amount 1000000.0", "signonce_operator_convicted 0.0")));
     }
 
     /** No batch is confirmed while partition 1 is paused. */

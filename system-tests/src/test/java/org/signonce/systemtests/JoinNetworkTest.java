@@ -1,5 +1,12 @@
 package org.signonce.systemtests;
 
+import java.util.List;
+import org.signonce.client.Ledger;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.tls.CertificateAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
@@ -44,7 +51,9 @@ class JoinNetworkTest {
     @Test
     void newOperatorVotesInANewCommitteeAndTheOldOneTakesNoNewLocks() throws Exception {
         Wallet oldWallet = CLUSTER.createFundedWallet(1_000);
-        Path operatorDirectory = startOperator("acme");
+        JoinedOperator acme = JoinedOperator.generateFiles(CLUSTER, "acme");
+acme.startNodes();
+Path operatorDirectory = acme.directory();
         Path publicFile = operatorDirectory.resolve("operator.json");
         assertThat(publicFile).content().doesNotContain("PRIVATE KEY");
         Object[] registerCommittee = {"committee", "register", 1, "--operators", "operator-0,acme", "--threshold", 2};
@@ -60,7 +69,7 @@ class JoinNetworkTest {
         CLUSTER.runCommand("operator", "register", publicFile).requireSuccess();
         waitUntil("the ledger recognizes the operator's certificate", readsSpendFeed);
         assertThat(CLUSTER.runCommand(registerCommittee).stderr()).contains("acme has 0");
-        postBondFromTreasury("acme", operatorDirectory);
+        acme.postBond();
         CLUSTER.runCommand(registerCommittee).requireSuccess();
         CLUSTER.runCommand("committee", "retire", 0).requireSuccess();
 
@@ -81,6 +90,20 @@ class JoinNetworkTest {
                 .hasSize(1);
     }
 
+    @Test
+    void nameOfAGenesisOrganizationCannotBeRegistered() throws Exception {
+        String certificate = CertificateAuthority.generate("other").getCertificatePem();
+        Path file = CLUSTER.createDirectory("other").resolve("operator.json");
+        for (String name : List.of("ledger", "acquirer", "watchtower-0", "operator-0")) {
+            var operator = new OperatorRecord(ClusterExtension.generateKey().getPublicKey(), name, certificate, List.of("127.0.0.1:7100"));
+            Json.write(file, operator);
+            Ledger ledger = CLUSTER.getLedger();
+
+            assertThat(CLUSTER.runCommand("operator", "register", file)).returns(ExitCode.REFUSED, CommandResult::exitCode).asString().contains("already has an organization");
+            assertThat(ledger.submit(ledger.sign(new Operation.RegisterOperator(operator), CLUSTER.getDeployment().readIssuerKey())).outcome()).isEqualTo(Outcome.ALREADY_REGISTERED);
+        }
+    }
+
     /** Returns a call that tells whether the ledger serves the feed to {@code operator}. All calls share one client. */
     private static Callable<Boolean> connectToSpendFeed(OrganizationDirectory operator) {
         ProductionEnvironment client =
@@ -95,56 +118,8 @@ class JoinNetworkTest {
                 instanceof CallResult.Success;
     }
 
-    /** Runs in the operator's own cluster directory, which has no issuer key. */
-    private static void postBondFromTreasury(String name, Path operatorDirectory) {
-        Path treasury = operatorDirectory.resolve("treasury");
-        runCommand(
-                        "wallet",
-                        "create",
-                        "--wallet",
-                        treasury,
-                        "--network",
-                        CLUSTER.getDeployment().getNetworkFile())
-                .requireSuccess();
-        Path keyFile = treasury.resolve(Wallet.KEY_FILE_NAME);
-        CLUSTER.issueFunds(Wallet.readKey(keyFile).getPublicKey(), 1_000_000);
-        runCommand("bond", "post", name, "--payer-key", keyFile, "--cluster", operatorDirectory)
-                .requireSuccess();
-    }
-
-    private static Path startOperator(String name) throws Exception {
-        Path directory = CLUSTER.createDirectory(name);
-        Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1\n".repeat(4));
-        int firstPort = CLUSTER.closeAfterTest(PortReservation.reserve(4, NodeSpec.PORT_COUNT))
-                .getFirstPort(0, NodeSpec.PORT_COUNT);
-        Path networkFile = CLUSTER.getDeployment().getNetworkFile();
-        runCommand(
-                        "operator",
-                        "create",
-                        name,
-                        "--cluster",
-                        directory,
-                        "--network",
-                        networkFile,
-                        "--hosts",
-                        hostsFile,
-                        "--first-port",
-                        firstPort,
-                        "--committee",
-                        1)
-                .requireSuccess();
-        LocalCluster nodes = CLUSTER.closeAfterTest(LocalCluster.attach(directory));
-        nodes.takeOwnership();
-        for (NodeSpec node : nodes.getDeployment().nodes()) {
-            runCommand("init", "--genesis", "--config", nodes.getDeployment().getConfigFile(node))
-                    .requireSuccess();
-        }
-        nodes.startAll(_ -> {});
-        return directory;
-    }
-
     /** The gateways learn of a new committee with a delay. */
-    private static Payment payUntilAccepted(Wallet wallet, Terminal terminal) throws Exception {
+    static Payment payUntilAccepted(Wallet wallet, Terminal terminal) throws Exception {
         Payment[] payment = new Payment[1];
         waitUntil("a payment is accepted", () -> {
             Tap tap = terminal.beginTap(1);

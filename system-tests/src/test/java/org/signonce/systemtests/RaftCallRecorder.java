@@ -14,6 +14,7 @@ import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.OrganizationTrust;
 
 /** The network of one Ratis peer, which records that peer's elections and whether it ever acted as a leader. */
 final class RaftCallRecorder implements Network {
@@ -70,7 +71,7 @@ final class RaftCallRecorder implements Network {
     }
 
     @Override
-    public void trustOrganization(String organization, String caCertificatePem) {
-        network.trustOrganization(organization, caCertificatePem);
+    public void trustOrganization(OrganizationTrust trust) {
+        network.trustOrganization(trust);
     }
 }

@@ -95,8 +95,8 @@ public final class WatchtowerNode implements Node {
     }
 
     @Override
-    public boolean isReady() {
-        return feed != null;
+    public @Nullable String findUnreadyReason() {
+        return feed == null ? "the watchtower has not started" : null;
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
+import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.access.QuerySigner;
@@ -16,7 +17,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 
-/** Reads and changes the access policy, of which every ledger node has a copy. Methods block. */
+/** Reads and changes the access policy and announcements, of which every ledger node has a copy. Methods block. */
 record AccessPolicyClient(ProductionEnvironment environment, NetworkDirectory network) {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -31,10 +32,18 @@ record AccessPolicyClient(ProductionEnvironment environment, NetworkDirectory ne
     /** Returns the new policy once every primary enforces it. The first primary orders concurrent changes. */
     AccessPolicy changePolicy(UnaryOperator<AccessPolicy> change, SigningKey issuerKey) {
         AccessPolicy next = change.apply(fetchPolicy());
+        callAsIssuer(EncodedRequest.of(AccessMethods.SET_ACCESS_POLICY, next), issuerKey);
+        return next;
+    }
+
+    void putAnnouncement(OperatorAnnouncement announcement, SigningKey issuerKey) {
+        callAsIssuer(EncodedRequest.of(AccessMethods.PUT_ANNOUNCEMENT, announcement), issuerKey);
+    }
+
+    private void callAsIssuer(EncodedRequest<Empty> request, SigningKey issuerKey) {
         QuerySigner signer = createSigner();
         signer.setReaderKey(() -> issuerKey);
-        callLedgerNodes(signer, EncodedRequest.of(AccessMethods.SET_ACCESS_POLICY, next));
-        return next;
+        callLedgerNodes(signer, request);
     }
 
     private QuerySigner createSigner() {

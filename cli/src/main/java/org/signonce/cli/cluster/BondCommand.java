@@ -103,7 +103,9 @@ public final class BondCommand {
         }
     }
 
-    @Command(name = "release", description = "Return an operator's bond to the accounts that paid it, as the issuer.")
+    @Command(
+            name = "release",
+            description = "Return an operator's bond to the accounts that paid it, as that operator or as the issuer.")
     void releaseBond(
             @Mixin RegistryOptions options,
             @Parameters(paramLabel = "OPERATOR", description = OPERATOR_HELP) String operatorName)
@@ -141,7 +143,9 @@ public final class BondCommand {
         }
         long height = registry.applyOperation(
                 registry.signOperation(
-                        new Operation.ReleaseBond(bond.operatorKey()), retry.getNonce(), options.readIssuerKey()),
+                        new Operation.ReleaseBond(bond.operatorKey()),
+                        retry.getNonce(),
+                        options.readIssuerOrOperatorKey(operatorName)),
                 outcome -> outcome == Outcome.BOND_FROZEN
                         ? RegistryClient.createRefusal(
                                 outcome,
@@ -172,16 +176,7 @@ public final class BondCommand {
             }
             registry.applyOperation(
                     registry.signOperation(posting, nonce, payerKey),
-                    outcome -> outcome == Outcome.INSUFFICIENT_FUNDS
-                            ? RegistryClient.createRefusal(
-                                    outcome,
-                                    "account %s has %d available, and the bond needs %d"
-                                            .formatted(
-                                                    payer,
-                                                    registry.fetchAccount(payerKey)
-                                                            .getAvailableAmount(),
-                                                    posting.amount()))
-                            : RegistryClient.describeRefusal(outcome));
+                    outcome -> registry.describeDebitRefusal(outcome, payerKey, posting.amount()));
         } catch (CallFailedException exception) {
             if (!exception.getCode().isRetryable()) {
                 throw exception;

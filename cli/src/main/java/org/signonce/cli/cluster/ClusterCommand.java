@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
 import org.signonce.cli.common.CommandException;
@@ -44,7 +45,8 @@ public final class ClusterCommand {
             @Nullable Long pid,
             String state,
             @Nullable String version,
-            @Nullable String access) {}
+            @Nullable String access,
+            @Nullable String notReadyReason) {}
 
     @Command(name = "up", description = "Start the cluster, creating it if needed, and wait until every node is ready.")
     int startCluster(
@@ -135,7 +137,9 @@ public final class ClusterCommand {
         }
     }
 
-    @Command(name = "restart", description = "Restart nodes gracefully, one at a time, each until it is ready.")
+    @Command(
+            name = "restart",
+            description = "Start the stopped ones of the nodes, then restart the others one at a time.")
     void restartNodes(
             @Mixin ClusterOption option,
             @Parameters(paramLabel = "NODE", arity = "1..*", description = "Names from 'cluster status', or 'all'.")
@@ -221,7 +225,12 @@ public final class ClusterCommand {
                 : "";
         output.printResult(
                 Map.of("directory", cluster.getDeployment().directory(), "ready", ready, "nodes", rows),
-                table + warning);
+                table
+                        + rows.stream()
+                                .filter(row -> row.notReadyReason() != null)
+                                .map(row -> "\n%s is not ready: %s".formatted(row.name(), row.notReadyReason()))
+                                .collect(Collectors.joining())
+                        + warning);
         return ready ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
 
@@ -238,6 +247,7 @@ public final class ClusterCommand {
                 pid,
                 state,
                 isStopped ? null : NodeProbe.fetchVersion(node),
-                isStopped ? null : NodeProbe.fetchAccess(node));
+                isStopped ? null : NodeProbe.fetchAccess(node),
+                state.equals("not_ready") ? NodeProbe.fetchUnreadyReason(node) : null);
     }
 }

@@ -16,6 +16,7 @@ import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -80,12 +81,7 @@ public final class CommitteeCommand {
                     .toList();
             var committee = new Committee(committeeId, keys, quorum.threshold());
             options.runOnce(null, List.of("committee register", committee), retry -> {
-                long height = registry.applyOperation(
-                        registry.signOperation(
-                                new Operation.RegisterCommittee(committee), retry.getNonce(), options.readIssuerKey()),
-                        outcome -> outcome == Outcome.INVALID_TERMS
-                                ? describePolicyViolation(registry, committee, names)
-                                : RegistryClient.describeRefusal(outcome));
+                long height = submitRegistration(registry, committee, retry.getNonce(), options.readIssuerKey());
                 options.output.printResult(
                         Map.of("height", height, "threshold", quorum.threshold()),
                         "Registered committee %d, %s".formatted(committeeId, quorum.describeTolerance()));
@@ -126,6 +122,14 @@ public final class CommitteeCommand {
                 CommitteeStates.getName(state),
                 quorum.getQuorumOverlap(),
                 quorum.getToleratedFailures());
+    }
+
+    static long submitRegistration(RegistryClient registry, Committee committee, long nonce, SigningKey issuerKey) {
+        return registry.applyOperation(
+                registry.signOperation(new Operation.RegisterCommittee(committee), nonce, issuerKey),
+                outcome -> outcome == Outcome.INVALID_TERMS
+                        ? describePolicyViolation(registry, committee, registry.fetchOperatorNames())
+                        : RegistryClient.describeRefusal(outcome));
     }
 
     private static CommandException describePolicyViolation(

@@ -8,11 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.RetryRecord;
 import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.Deployment;
-import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.admin.OperatorAdmin;
-import org.signonce.cluster.deploy.DeploymentGenerator;
-import org.signonce.cluster.local.LocalCluster;
+import org.signonce.cluster.admin.OperatorAnnouncer;
 import org.signonce.guarantor.control.admin.OperatorStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +18,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code signonce node}. */
-@Command(name = "node", description = "Add, drain and remove an operator's nodes. Each command is safe to repeat.")
+@Command(
+        name = "node",
+        description = "Add, replace and remove an operator's nodes. Each command is safe to repeat.",
+        subcommands = ReplaceNodesCommand.class)
 public final class NodeCommand {
     private static final String NODE_HELP = "A name from 'node list'.";
 
@@ -61,41 +62,25 @@ public final class NodeCommand {
             @Option(names = "--host", paramLabel = "HOST", description = "Host of the new node.") @Nullable String host,
             @Mixin HostOptions hostOptions)
             throws IOException, InterruptedException {
-        Deployment deployment = Deployment.load(options.getDirectory());
+        Deployment deployment = options.loadDeployment();
         String operator = options.getOperatorName(deployment);
         try (OperatorAdmin admin = options.connect()) {
             admin.describeOperator();
+            var provisioner = new NodeProvisioner(options, admin);
             RetryRecord.runOnce(
                     options.getDirectory(), Arrays.asList("node add", operator, host), options.output, retry -> {
-                        String existingName = name != null
-                                ? name
-                                : retry.findValue("node", String.class)
-                                        .filter(added -> deployment.nodes().stream()
-                                                .map(NodeSpec::name)
-                                                .anyMatch(added::equals))
-                                        .orElse(null);
-                        NodeSpec node;
-                        if (existingName != null) {
-                            node = deployment.getOperatorNode(operator, existingName);
-                        } else if (host == null) {
-                            node = LocalCluster.addNode(deployment, operator);
-                        } else {
-                            node = NodeLayout.createNextNode(deployment, operator, host, hostOptions.firstPort);
-                            new DeploymentGenerator(deployment, hostOptions.exposesMetrics).addNode(node);
-                        }
-                        retry.storeIfAbsent("node", String.class, node.name());
+                        NodeSpec node = name != null
+                                ? deployment.getOperatorNode(operator, name)
+                                : provisioner.findOrCreateNode(retry, "node", host, hostOptions);
                         admin.addNode(node);
-                        boolean startsHere = host == null && node.host().equals(NodeLayout.LOOPBACK_HOST);
+                        boolean startsHere = host == null && NodeProvisioner.isLocal(node);
                         if (startsHere) {
-                            startLocalNode(options, node);
+                            provisioner.startLocalNodes(List.of(node));
                         }
-                        String next = startsHere
-                                ? ""
-                                : "; copy %s to %s and run 'signonce init' and 'signonce start' in it"
-                                        .formatted(deployment.getNodeDirectory(node), node.host());
                         options.output.printResult(
                                 Map.of("node", node, "directory", deployment.getNodeDirectory(node)),
-                                "Added " + node.name() + next);
+                                "Added " + node.name()
+                                        + (startsHere ? "" : "; " + provisioner.describeInstallation(node)));
                     });
         }
     }
@@ -112,30 +97,22 @@ public final class NodeCommand {
         }
     }
 
-    @Command(name = "remove", description = "Remove a drained node, and stop it if it runs on this machine.")
+    @Command(
+            name = "remove",
+            description = "Remove a drained node, revoke its certificate, and stop it if it runs on this machine.")
     void removeNode(
             @Mixin OperatorOptions options, @Parameters(paramLabel = "NODE", description = NODE_HELP) String name)
             throws IOException, InterruptedException {
-        try (OperatorAdmin admin = options.connect();
-                LocalCluster cluster = LocalCluster.attach(options.getDirectory())) {
-            Deployment deployment = cluster.getDeployment();
-            NodeSpec node = deployment.getOperatorNode(options.getOperatorName(deployment), name);
-            admin.removeNode(name);
-            cluster.stopNodes(List.of(node));
-            deployment.withoutNode(node).saveManifest();
+        Deployment deployment = options.loadDeployment();
+        try (OperatorAdmin admin = options.connect()) {
+            if (!new OperatorAnnouncer(admin.getSession()).getRevokedNames().contains(name)) {
+                var _ = deployment.getOperatorNode(options.getOperatorName(deployment), name);
+            }
+            new NodeProvisioner(options, admin).removeNodes(List.of(name));
             options.output.printResult(
                     Map.of("removed", name),
-                    "Removed %s; %s can be deleted".formatted(name, deployment.getNodeDirectory(node)));
-        }
-    }
-
-    private static void startLocalNode(OperatorOptions options, NodeSpec node)
-            throws IOException, InterruptedException {
-        try (LocalCluster cluster = LocalCluster.attach(options.getDirectory())) {
-            if (cluster.findProcess(node).isEmpty()) {
-                cluster.startNode(node);
-            }
-            cluster.waitUntilReady(List.of(node), options.output::printProgress);
+                    "Removed %s and revoked its certificate. Erase its disk, which holds the voting key."
+                            .formatted(name));
         }
     }
 }

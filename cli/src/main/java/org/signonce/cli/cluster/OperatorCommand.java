@@ -2,10 +2,13 @@ package org.signonce.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
+import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.Output;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.HostList;
@@ -13,17 +16,25 @@ import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Topology;
 import org.signonce.cluster.deploy.OperatorGenerator;
+import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.tls.Pem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code signonce operator}. */
-@Command(name = "operator", description = "Join a running network as a guarantor.")
+@Command(
+        name = "operator",
+        description = "Join and leave a running network as a guarantor.",
+        subcommands = RetireOperatorCommand.class)
 public final class OperatorCommand {
     private static final int MIN_NODE_COUNT = 4;
 
@@ -54,9 +65,7 @@ public final class OperatorCommand {
             @Mixin HostOptions hostOptions,
             @Mixin Output output)
             throws IOException {
-        if (!name.matches("[a-z][a-z0-9-]{0,47}")) {
-            throw new IllegalArgumentException("NAME must match [a-z][a-z0-9-]{0,47}, got '%s'".formatted(name));
-        }
+        requireName(name);
         List<String> hosts =
                 HostList.read(hostsFile).stream().map(HostList.Host::name).toList();
         if (hosts.size() < MIN_NODE_COUNT) {
@@ -85,6 +94,7 @@ public final class OperatorCommand {
             throws IOException {
         OperatorRecord operator = Json.read(file, OperatorRecord.class);
         try (RegistryClient registry = options.connect()) {
+            requireValid(registry, operator);
             options.runOnce(null, List.of("operator register", operator), retry -> {
                 long height = registry.applyOperation(
                         registry.signOperation(
@@ -92,6 +102,89 @@ public final class OperatorCommand {
                         RegistryClient::describeRefusal);
                 options.output.printResult(Map.of("height", height), "Registered operator " + operator.organization());
             });
+        }
+    }
+
+    @Command(
+            name = "announce",
+            description = "Publish the new CA of an operator that ran 'certificate reset-ca', as the issuer.")
+    void publishAnnouncement(
+            @Mixin RegistryOptions options,
+            @Parameters(paramLabel = "FILE", description = "The operator's announcement.txt.") Path file)
+            throws IOException {
+        try (RegistryClient registry = options.connect()) {
+            OperatorAnnouncement announcement;
+            try {
+                announcement = OperatorAnnouncement.CODEC.decode(
+                        registry.getNetwork().parameters().networkId(),
+                        HexFormat.of().parseHex(AtomicFiles.readPublic(file).strip()));
+            } catch (DecodeException | IllegalArgumentException exception) {
+                throw new IllegalArgumentException(
+                        "%s is not the output of 'certificate reset-ca': %s".formatted(file, exception.getMessage()),
+                        exception);
+            }
+            registry.getAccessClient().putAnnouncement(announcement, options.readIssuerKey());
+            options.output.printResult(
+                    Map.of("operator", announcement.operator(), "serial", announcement.serial()),
+                    "Announced the new CA of %s, at %s"
+                            .formatted(
+                                    announcement.getOrganization(),
+                                    String.join(", ", announcement.operator().seedAddresses())));
+        }
+    }
+
+    @Command(
+            name = "leave",
+            description =
+                    "Withdraw the bond of a retired operator whose locks have expired, or say what must happen first.")
+    void leaveNetwork(
+            @Mixin RegistryOptions options, @Parameters(paramLabel = "NAME", description = "The operator.") String name)
+            throws IOException {
+        BondView bond;
+        try (RegistryClient registry = options.connect()) {
+            bond = BondView.fetch(registry, name, RegistryClient.findOperatorKey(registry.fetchOperatorNames(), name));
+        }
+        if (!bond.unretiredCommitteeIds().isEmpty()) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "not_retired",
+                    "%s is a member of committees %s. Keep its nodes running, and ask the issuer to run 'signonce operator retire %s'"
+                            .formatted(name, bond.unretiredCommitteeIds(), name));
+        }
+        if (!bond.releasable()) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "pending",
+                    "%s can leave %s. Keep its nodes running until then, and repeat the command"
+                            .formatted(name, bond.describeRelease()));
+        }
+        if (bond.amount() > 0) {
+            new BondCommand().releaseBond(options, name);
+        } else {
+            options.output.printResult(Map.of("released_amount", 0), "%s has no bond left".formatted(name));
+        }
+        options.output.printProgress(
+                "No payment needs %s any more. Stop its nodes and erase their disks.".formatted(name));
+    }
+
+    /** A registration cannot be changed, so an unusable one is refused here. */
+    private static void requireValid(RegistryClient registry, OperatorRecord operator) {
+        requireName(operator.organization());
+        var _ = Pem.parseCertificates(operator.caCertificate());
+        if (registry.getNetwork().isNameTaken(operator)) {
+            throw RegistryClient.createRefusal(
+                    Outcome.ALREADY_REGISTERED,
+                    "the network already has an organization named '%s'".formatted(operator.organization()));
+        }
+        registry.getNetwork()
+                .resolveOperator(operator)
+                .seedEndpoints()
+                .forEach(seed -> HostList.requireHost(seed.host()));
+    }
+
+    private static void requireName(String name) {
+        if (!name.matches("[a-z][a-z0-9-]{0,47}")) {
+            throw new IllegalArgumentException("NAME must match [a-z][a-z0-9-]{0,47}, got '%s'".formatted(name));
         }
     }
 }

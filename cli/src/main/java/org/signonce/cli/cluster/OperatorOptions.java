@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
 import org.signonce.cli.common.Output;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.admin.AdminSession;
 import org.signonce.cluster.admin.OperatorAdmin;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,8 +45,21 @@ final class OperatorOptions {
         return operator == null ? names.getFirst() : operator;
     }
 
+    Deployment loadDeployment() throws IOException {
+        return Deployment.load(getDirectory());
+    }
+
+    AdminSession openSession() throws IOException {
+        return openSession(getOperatorName(loadDeployment()));
+    }
+
+    AdminSession openSession(String organization) throws IOException {
+        return new AdminSession(
+                loadDeployment(), organization, Duration.ofSeconds(timeoutSeconds), output::printProgress);
+    }
+
     OperatorAdmin connect() throws IOException {
-        Deployment deployment = Deployment.load(getDirectory());
+        Deployment deployment = loadDeployment();
         return new OperatorAdmin(
                 deployment, getOperatorName(deployment), Duration.ofSeconds(timeoutSeconds), output::printProgress);
     }

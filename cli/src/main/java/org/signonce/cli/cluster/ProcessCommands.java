@@ -95,11 +95,21 @@ public final class ProcessCommands {
         @ArgGroup
         History history = new History();
 
+        @Option(
+                names = "--nodes",
+                paramLabel = "NAME=HOST:PORT",
+                split = ",",
+                description = "With --after-total-loss: the operator's nodes, if they are no longer its first ones.")
+        Map<String, String> addressesByName = new HashMap<>();
+
         @Override
         public Integer call() throws IOException {
             NodeContext context = options.loadContext();
             Mode mode = history.genesis ? Mode.GENESIS : history.totalLoss ? Mode.TOTAL_LOSS : Mode.JOIN;
-            NodeInitializer.initialize(context, mode);
+            if (!addressesByName.isEmpty() && mode != Mode.TOTAL_LOSS) {
+                throw new IllegalArgumentException("--nodes needs --after-total-loss");
+            }
+            NodeInitializer.initialize(context, mode, addressesByName);
             output.printResult(
                     Map.of("node", context.config().name(), "data_directory", context.getDataDirectory()),
                     "Initialized %s in %s".formatted(context.config().name(), context.getDataDirectory()));

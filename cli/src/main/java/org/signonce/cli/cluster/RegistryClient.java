@@ -134,7 +134,13 @@ final class RegistryClient implements AutoCloseable {
     }
 
     private void awaitConfirmed(long height) {
-        progress.accept("Waiting for batch %d to be confirmed".formatted(height));
+        progress.accept("Waiting for batch %d to be confirmed, which takes up to %d s"
+                .formatted(
+                        height,
+                        Math.ceilDiv(
+                                network.parameters().confirmationDepth()
+                                        * network.parameters().batchIntervalMillis(),
+                                1000)));
         try (Ledger ledger = Ledger.connect(network)) {
             ledger.awaitConfirmed(
                     height, CONFIRMATION_SLACK.plusMillis(network.parameters().getSettlementMarginMillis()));
@@ -148,6 +154,19 @@ final class RegistryClient implements AutoCloseable {
                 outcome == Outcome.UNAUTHORIZED
                         ? "the key is not the issuer's; check --issuer-key"
                         : "the ledger refused the operation: " + outcome.getExternalName());
+    }
+
+    /** Returns the error for a refused debit of {@code amount} from the account of {@code payerKey}. */
+    CommandException describeDebitRefusal(Outcome outcome, SigningKey payerKey, long amount) {
+        return outcome == Outcome.INSUFFICIENT_FUNDS
+                ? createRefusal(
+                        outcome,
+                        "account %s has %d available, and this needs %d; fund it with 'signonce account transfer', or ask the issuer"
+                                .formatted(
+                                        payerKey.getPublicKey().toChecksummedHex(),
+                                        fetchAccount(payerKey).getAvailableAmount(),
+                                        amount))
+                : describeRefusal(outcome);
     }
 
     static CommandException createRefusal(Outcome outcome, String message) {

@@ -32,14 +32,37 @@ final class RegistryOptions {
     RegistryClient connect() throws IOException {
         NetworkDirectory network = networkFile != null
                 ? NetworkDirectory.read(networkFile)
-                : Deployment.load(cluster.getDirectory()).readNetworkDirectory();
+                : loadDeployment().readNetworkDirectory();
         return new RegistryClient(network, output::printProgress);
     }
 
     SigningKey readIssuerKey() throws IOException {
-        return issuerKeyFile != null
-                ? KeyFiles.readSigningKey(issuerKeyFile)
-                : Deployment.load(cluster.getDirectory()).readIssuerKey();
+        if (issuerKeyFile != null) {
+            return KeyFiles.readSigningKey(issuerKeyFile);
+        }
+        if (!hasOrganization(Deployment.LEDGER_ORGANIZATION)) {
+            throw new IllegalArgumentException(
+                    "only the issuer can run this command; pass its key as --issuer-key, or its directory as --cluster");
+        }
+        return loadDeployment().readIssuerKey();
+    }
+
+    /** Returns the voting key in the operator's own cluster directory, and the issuer's key elsewhere. */
+    SigningKey readIssuerOrOperatorKey(String operatorName) throws IOException {
+        return issuerKeyFile == null
+                        && !hasOrganization(Deployment.LEDGER_ORGANIZATION)
+                        && hasOrganization(operatorName)
+                ? loadDeployment().getOrganization(operatorName).readSigningKey()
+                : readIssuerKey();
+    }
+
+    private boolean hasOrganization(String name) throws IOException {
+        return Deployment.exists(cluster.getDirectory())
+                && loadDeployment().listOrganizationNames().contains(name);
+    }
+
+    private Deployment loadDeployment() throws IOException {
+        return Deployment.load(cluster.getDirectory());
     }
 
     /** Runs {@code action} with a record beside the signer's key file, which by default is the issuer's. */

@@ -14,7 +14,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.production.ListenException;
 import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.storage.DirectoryLockedException;
 import org.signonce.runtime.storage.StorageException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -90,6 +92,8 @@ public final class ErrorReporter
                                 : ExitCode.REFUSED,
                         refusal.getCode().name().toLowerCase(Locale.ROOT),
                         refusal);
+            case ListenException _ -> createFailure(ExitCode.UNAVAILABLE, "address_unavailable", exception);
+            case DirectoryLockedException _ -> createFailure(ExitCode.UNAVAILABLE, "directory_locked", exception);
             case TimeoutException _ -> createFailure(ExitCode.UNAVAILABLE, "timeout", exception);
             case ConnectException _ -> createFailure(ExitCode.UNAVAILABLE, "unavailable", exception);
             case IOException _, StorageException _ -> createFailure(ExitCode.ERROR, "io_error", exception);

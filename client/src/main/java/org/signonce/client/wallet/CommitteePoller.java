@@ -33,6 +33,7 @@ final class CommitteePoller {
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 
     private final Environment environment;
+    private final NetworkDirectory directory;
     private final GuarantorClient guarantors;
     private final WalletState state;
     private final CommitteeSelector committees;
@@ -44,11 +45,22 @@ final class CommitteePoller {
             WalletState state,
             CommitteeSelector committees) {
         this.environment = environment;
+        this.directory = directory;
         this.guarantors = new GuarantorClient(environment, directory);
         this.state = state;
         this.committees = committees;
         guarantors.setOwner(
                 ownerKey, lockId -> Optional.ofNullable(state.locks.get(lockId)).map(held -> held.lock));
+    }
+
+    /** Learns the operators' current addresses and CAs from a ledger partition. Never fails. */
+    CompletableFuture<Void> fetchAnnouncements(int partition) {
+        CompletableFuture<Void> fetched = new CompletableFuture<>();
+        guarantors
+                .getAnnouncements()
+                .fetchAnnouncements(
+                        directory.ledgerPartitions().get(partition).primary(), () -> fetched.complete(null));
+        return fetched;
     }
 
     void addOperators(Registry registry) {

@@ -127,7 +127,7 @@ final class LedgerReader {
 
     private CompletableFuture<Void> readRegistry(int partition) {
         return Futures.<RegistryDetails>call(callback -> ledger.getRegistryDetails(partition, callback))
-                .thenAccept(this::applyRegistry);
+                .thenAcceptBoth(poller.fetchAnnouncements(partition), (details, _) -> applyRegistry(details));
     }
 
     private void applyRegistry(RegistryDetails details) {

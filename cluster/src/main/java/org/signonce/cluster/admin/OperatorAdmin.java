@@ -1,7 +1,5 @@
 package org.signonce.cluster.admin;
 
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,10 +42,10 @@ public final class OperatorAdmin implements AutoCloseable {
     private final NetworkDirectory directory;
     private final ProductionEnvironment environment;
     private final Duration timeout;
-    private final Consumer<String> progress;
+    private final AdminSession session;
     private final Set<Endpoint> endpoints = new LinkedHashSet<>();
+    private final CopyProgress copyProgress = new CopyProgress();
     private @Nullable Endpoint leader;
-    private String lastProgress = "";
 
     /**
      * Connects with the administrator's certificate of {@code organization}.
@@ -57,14 +55,16 @@ public final class OperatorAdmin implements AutoCloseable {
     public OperatorAdmin(Deployment deployment, String organization, Duration timeout, Consumer<String> progress) {
         this.organization = organization;
         this.timeout = timeout;
-        this.progress = progress;
-        directory = deployment.readNetworkDirectory();
+        session = new AdminSession(deployment, organization, timeout, progress);
+        directory = session.directory;
         deployment.listOperatorNodes(organization).stream()
                 .map(NodeSpec::toEndpoint)
                 .forEach(endpoints::add);
-        environment = ProductionEnvironment.builder("admin", directory)
-                .setIdentity(deployment.readAdminIdentity(organization))
-                .build();
+        environment = session.environment;
+    }
+
+    public AdminSession getSession() {
+        return session;
     }
 
     public OperatorStatus describeOperator() throws InterruptedException {
@@ -83,14 +83,14 @@ public final class OperatorAdmin implements AutoCloseable {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 throw new CallFailedException(
                         ErrorCode.TIMEOUT,
-                        "waited %d s for %s of %s"
+                        "waited %d s for %s of %s; repeat the command to continue"
                                 .formatted(
                                         timeout.toSeconds(), status == null ? "a leader" : description, organization));
             }
             if (status != null) {
                 reportOperations(status);
             } else {
-                reportProgress("Waiting up to %d s for a leader of %s; check that its nodes are running"
+                session.reportProgress("Waiting up to %d s for a leader of %s; check that its nodes are running"
                         .formatted(timeout.toSeconds(), organization));
             }
             Thread.sleep(POLL_INTERVAL);
@@ -152,9 +152,13 @@ public final class OperatorAdmin implements AutoCloseable {
                 NodeRequest.Action.ADD, node.name(), node.toEndpoint().toAddress()));
     }
 
+    public void startDraining(String nodeId) throws InterruptedException {
+        updateNode(new NodeRequest(NodeRequest.Action.DRAIN, nodeId, null));
+    }
+
     /** Returns once the node holds no shard and, if a spare node can replace it, is no voter of the shard map. */
     public OperatorStatus drainNode(String nodeId) throws InterruptedException {
-        updateNode(new NodeRequest(NodeRequest.Action.DRAIN, nodeId, null));
+        startDraining(nodeId);
         return waitForStatus("the draining of " + nodeId, status -> {
             boolean hasSpare = status.nodes().stream()
                     .anyMatch(node -> node.up() && !node.draining() && !status.isVoter(node.nodeId()));
@@ -170,7 +174,7 @@ public final class OperatorAdmin implements AutoCloseable {
 
     @Override
     public void close() {
-        environment.close();
+        session.close();
     }
 
     private void updateNode(NodeRequest request) throws InterruptedException {
@@ -221,30 +225,11 @@ public final class OperatorAdmin implements AutoCloseable {
     }
 
     private void reportOperations(OperatorStatus status) {
-        for (OperationStatus operation : status.operations()) {
-            if (operation.state() == OperationStatus.State.RUNNING) {
-                // Rounding to two digits limits the number of lines.
-                String line = "%s of %s: %s, %s locks copied"
-                        .formatted(
-                                operation.kind(),
-                                operation.range(),
-                                operation.detail(),
-                                roundCount(operation.copiedLocks()));
-                reportProgress(line);
-                return;
-            }
-        }
-    }
-
-    private void reportProgress(String line) {
-        if (!line.equals(lastProgress)) {
-            lastProgress = line;
-            progress.accept(line);
-        }
-    }
-
-    private static String roundCount(long count) {
-        return new BigDecimal(count).round(new MathContext(2)).toPlainString();
+        status.operations().stream()
+                .filter(operation -> operation.state() == OperationStatus.State.RUNNING)
+                .findFirst()
+                .ifPresent(operation -> session.reportProgress(copyProgress.describeOperation(
+                        operation, getShard(status, operation.range().start()).locks(), System.nanoTime())));
     }
 
     /** Asks the known leader, or else the next node in turn. */

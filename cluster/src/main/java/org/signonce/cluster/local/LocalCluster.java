@@ -8,11 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Directories;
@@ -79,10 +82,15 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Adds an initialized node of an operator to the cluster directory, on free ports, and does not start it. */
-    public static NodeSpec addNode(Deployment deployment, String operatorName) throws IOException {
+    public static NodeSpec addNode(Deployment deployment, String operatorName, Set<String> revokedNames)
+            throws IOException {
         try (PortReservation ports = PortReservation.reserve(1, NodeSpec.PORT_COUNT)) {
             NodeSpec node = NodeLayout.createNextNode(
-                    deployment, operatorName, NodeLayout.LOOPBACK_HOST, ports.getFirstPort(0, NodeSpec.PORT_COUNT));
+                    deployment,
+                    operatorName,
+                    revokedNames,
+                    NodeLayout.LOOPBACK_HOST,
+                    ports.getFirstPort(0, NodeSpec.PORT_COUNT));
             new DeploymentGenerator(deployment, /* exposesMetrics= */ false).addNode(node);
             NodeInitializer.initialize(NodeContext.load(deployment.getConfigFile(node)), NodeInitializer.Mode.JOIN);
             return node;
@@ -160,7 +168,13 @@ public final class LocalCluster implements AutoCloseable {
                         .formatted(node.name(), READY_TIMEOUT.toSeconds(), readLogTail(node)));
             }
             if (nowNanos - lastProgressNanos > PROGRESS_INTERVAL_NANOS) {
-                progress.accept("%d of %d nodes are ready".formatted(nodes.size() - pending.size(), nodes.size()));
+                progress.accept("%d of %d nodes are ready; %s: %s"
+                        .formatted(
+                                nodes.size() - pending.size(),
+                                nodes.size(),
+                                pending.getFirst().name(),
+                                Objects.requireNonNullElse(
+                                        NodeProbe.fetchUnreadyReason(pending.getFirst()), "starting")));
                 lastProgressNanos = nowNanos;
             }
             Thread.sleep(READY_POLL_INTERVAL_MILLIS);
@@ -232,14 +246,26 @@ public final class LocalCluster implements AutoCloseable {
         NodeInitializer.initialize(NodeContext.load(deployment.getConfigFile(node)), NodeInitializer.Mode.JOIN);
     }
 
-    /** Restarts one node at a time, and waits for it to be ready before the next. */
+    /**
+     * Starts the stopped ones of {@code nodes} together, since each may need the others to become ready. Then restarts one running
+     * node at a time, and waits for it to be ready before the next.
+     */
     public void restartGracefully(List<NodeSpec> nodes, Consumer<String> progress)
             throws IOException, InterruptedException {
-        for (NodeSpec node : nodes) {
+        Map<Boolean, List<NodeSpec>> nodesByIsStopped = nodes.stream()
+                .distinct()
+                .collect(Collectors.partitioningBy(node -> findProcess(node).isEmpty()));
+        List<NodeSpec> stopped = nodesByIsStopped.getOrDefault(true, List.of());
+        for (NodeSpec node : stopped) {
+            progress.accept("Starting " + node.name());
+            startNode(node);
+        }
+        waitUntilReady(stopped, progress);
+        for (NodeSpec node : nodesByIsStopped.getOrDefault(false, List.of())) {
             progress.accept("Restarting " + node.name());
             stopNodes(List.of(node));
             startNode(node);
-            waitUntilReady(List.of(node), _ -> {});
+            waitUntilReady(List.of(node), progress);
         }
     }
 

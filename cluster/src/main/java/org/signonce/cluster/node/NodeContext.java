@@ -33,6 +33,8 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.access.AccessPolicyReplica;
+import org.signonce.runtime.access.AnnouncementReplica;
+import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.access.LedgerFacts;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
@@ -88,6 +90,11 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
             ProductionEnvironment environment, BiFunction<NodeContext, ProductionEnvironment, Node> factory) {
         Node node = environment.callOnLoop(() -> factory.apply(this, environment));
         environment.runOnLoop(node::start);
+        environment.runOnLoop(
+                () -> new CertificateService(environment, configFile.resolveSibling(config.tlsFile())).start());
+        if (node instanceof HttpGatewayNode gateway) {
+            gateway.awaitListening();
+        }
         environment.listen(getListenHost(), getEndpoint().port());
         return node;
     }
@@ -116,6 +123,13 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         var policy = new AccessPolicyReplica(environment, directory);
         policy.start(getEndpoint());
         LedgerFacts facts = node instanceof LedgerNode ledger ? ledger.getFacts() : LedgerFacts.NONE;
+        if (config.role() == Role.LEDGER || config.role() == Role.GUARANTOR) {
+            var announcements = new AnnouncementTable(environment, directory);
+            var replica = new AnnouncementReplica(environment, directory, announcements);
+            replica.start();
+            replica.acceptAnnouncements(facts);
+            announcements.startPolling();
+        }
         production.installGuard(
                 new AccessGuard(production, directory, identity.getOrganization(), policy::getPolicy, facts));
         return node;
@@ -157,6 +171,7 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
                 environment, directory.parameters().networkId(), self, getDataDirectory(), RaftSettings.DEFAULT);
         GuarantorConfig settings = readSettings(GuarantorConfig.DEFAULTS, GuarantorConfig.class);
         var member = new GuarantorNode(environment, settings, directory, config.name(), readSigningKey(), store);
+        new BondMonitor(environment, directory, readSigningKey().getPublicKey()).start();
         return new OperatorNode(environment, readControllerConfig(), self, listCommitteeIds(), store, member);
     }
 
@@ -173,7 +188,7 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
             return gateway;
         }
         var address = new InetSocketAddress(getListenHost(), config.httpPort());
-        return new HttpGatewayNode(production, gateway, directory, identity, address);
+        return new HttpGatewayNode(production, gateway, directory, address);
     }
 
     private <T> T readSettings(T defaults, Class<T> type) {

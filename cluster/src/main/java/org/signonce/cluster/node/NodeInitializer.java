@@ -5,7 +5,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.cluster.NodeLayout;
@@ -49,18 +51,29 @@ public final class NodeInitializer {
     private NodeInitializer() {}
 
     public static void initialize(NodeContext context, Mode mode) throws IOException {
+        initialize(context, mode, Map.of());
+    }
+
+    /** {@code addressesByName} are the nodes of a new shard map; if it is empty, those of the network directory are. */
+    public static void initialize(NodeContext context, Mode mode, Map<String, String> addressesByName)
+            throws IOException {
         if (mode == Mode.TOTAL_LOSS && context.config().role() != Role.GUARANTOR) {
             throw new IllegalArgumentException("only a guarantor can be initialized after a total loss");
         }
         Path dataDirectory = context.getDataDirectory();
         context.validateFiles();
         requireEmpty(dataDirectory);
+        if (context.config().role() == Role.GUARANTOR && mode != Mode.JOIN) {
+            // A refusal must leave the data directory empty.
+            var _ = createGenesisMap(context, addressesByName);
+        }
         try (ProductionEnvironment environment = ProductionEnvironment.builder(
                         context.config().name(),
                         context.directory().parameters().networkId())
                 .createDataDirectory(dataDirectory)
                 .build()) {
-            environment.<Boolean>await(done -> initializeRole(context, mode, environment, () -> done.accept(true)));
+            environment.<Boolean>await(
+                    done -> initializeRole(context, mode, addressesByName, environment, () -> done.accept(true)));
             Json.write(dataDirectory.resolve(IDENTITY_FILE), createIdentity(context));
         }
     }
@@ -81,7 +94,12 @@ public final class NodeInitializer {
         }
     }
 
-    private static void initializeRole(NodeContext context, Mode mode, Environment environment, Runnable onDurable) {
+    private static void initializeRole(
+            NodeContext context,
+            Mode mode,
+            Map<String, String> addressesByName,
+            Environment environment,
+            Runnable onDurable) {
         Storage storage = environment.getStorage();
         AccessPolicyReplica.initialize(
                 storage, context.directory(), context.config().role() == Role.LEDGER && mode == Mode.GENESIS);
@@ -94,38 +112,46 @@ public final class NodeInitializer {
                 }
                 return;
             }
-            case GUARANTOR -> initializeGuarantor(context, mode, environment);
+            case GUARANTOR -> initializeGuarantor(context, mode, addressesByName, environment);
             case GATEWAY -> GatewayNode.initialize(storage);
             case WATCHTOWER -> WatchtowerNode.initialize(storage);
         }
         onDurable.run();
     }
 
-    private static void initializeGuarantor(NodeContext context, Mode mode, Environment environment) {
+    private static void initializeGuarantor(
+            NodeContext context, Mode mode, Map<String, String> addressesByName, Environment environment) {
         Storage storage = environment.getStorage();
         switch (mode) {
             case JOIN -> RatisShardMapStore.initializeJoining(storage, environment.getRandom());
-            case GENESIS -> RatisShardMapStore.initializeGenesis(storage, createGenesisMap(context));
+            case GENESIS -> RatisShardMapStore.initializeGenesis(storage, createGenesisMap(context, addressesByName));
             case TOTAL_LOSS ->
                 RatisShardMapStore.initializeGenesis(
-                        storage, createGenesisMap(context).withAllShardsLost(environment.getWallMillis()));
+                        storage,
+                        createGenesisMap(context, addressesByName).withAllShardsLost(environment.getWallMillis()));
         }
         GuarantorNode.initialize(storage);
     }
 
-    private static ShardMap createGenesisMap(NodeContext context) {
+    private static ShardMap createGenesisMap(NodeContext context, Map<String, String> addressesByName) {
         Endpoint self = context.getEndpoint();
         List<Endpoint> seeds = context.directory()
                 .findOperator(self.organization())
                 .map(Operator::seedEndpoints)
                 .orElse(List.of());
-        List<NodeEntry> nodes = IntStream.range(0, seeds.size())
-                .mapToObj(index ->
-                        new NodeEntry(NodeLayout.getNodeName(self.organization(), index), seeds.get(index), false))
-                .toList();
+        List<NodeEntry> nodes = !addressesByName.isEmpty()
+                ? new TreeMap<>(addressesByName)
+                        .entrySet().stream()
+                                .map(entry -> new NodeEntry(
+                                        entry.getKey(), Endpoint.of(self.organization(), entry.getValue()), false))
+                                .toList()
+                : IntStream.range(0, seeds.size())
+                        .mapToObj(index -> new NodeEntry(
+                                NodeLayout.getNodeName(self.organization(), index), seeds.get(index), false))
+                        .toList();
         if (!nodes.contains(new NodeEntry(context.config().name(), self, false))) {
             throw new IllegalArgumentException(
-                    "%s at %s is not one of the operator's first nodes %s, so it can only join"
+                    "%s at %s is not one of the operator's first nodes %s, so it can only join; after a total loss, pass --nodes"
                             .formatted(context.config().name(), self, nodes));
         }
         int shardCount =

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,17 +20,22 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.ReleaseVersion;
+import org.signonce.cluster.node.CertificateService;
 import org.signonce.cluster.node.NodeContext;
 import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.runtime.Node;
-import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.production.ListenException;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves {@code /livez}, {@code /readyz}, {@code /status} and {@code /metrics} over plain HTTP. */
 final class AdminServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
+    private static final Duration READINESS_LOG_INTERVAL = Duration.ofSeconds(10);
     private static final Duration EVENT_LOOP_TIMEOUT = Duration.ofSeconds(5);
     private static final String TEXT = "text/plain; charset=utf-8";
 
@@ -55,10 +61,11 @@ final class AdminServer implements AutoCloseable {
         Endpoint address = Endpoint.of(
                 context.identity().getOrganization(), context.config().adminAddress());
         server = HttpServer.create();
+        var socketAddress = new InetSocketAddress(address.host(), address.port());
         try {
-            server.bind(new InetSocketAddress(address.host(), address.port()), 0);
+            server.bind(socketAddress, 0);
         } catch (IOException e) {
-            throw new ConfigException("cannot listen on admin_address=%s: %s".formatted(address.toAddress(), e), e);
+            throw new ListenException(socketAddress, e);
         }
         server.setExecutor(threads);
         server.createContext("/", this::handleRequest);
@@ -70,6 +77,7 @@ final class AdminServer implements AutoCloseable {
     /** Ends the recovery phase, during which the node is alive but its event loop may be blocked. */
     void setNode(Node started) {
         node = started;
+        environment.execute(() -> scheduleReadinessLog(null));
     }
 
     void markStopping() {
@@ -98,7 +106,9 @@ final class AdminServer implements AutoCloseable {
         return switch (path) {
             case "/livez" -> node == null ? Page.OK : createPageOnLoop(_ -> Page.OK);
             case "/readyz" ->
-                createPageOnLoop(_ -> isReady() ? Page.OK : Page.createUnavailable(describeUnreadyState()));
+                createPageOnLoop(_ -> Optional.ofNullable(findUnreadyReason())
+                        .map(Page::createUnavailable)
+                        .orElse(Page.OK));
             case "/status" -> createPageOnLoop(this::createStatusPage);
             case "/metrics" ->
                 createPageOnLoop(_ -> new Page(
@@ -110,6 +120,7 @@ final class AdminServer implements AutoCloseable {
     private Page createStatusPage(Node started) {
         Map<String, Object> status = new LinkedHashMap<>(started.getStatus());
         status.put("version", ReleaseVersion.CURRENT);
+        status.compute("not_ready_reason", (_, _) -> findUnreadyReason());
         AccessPolicy policy = environment.findAccessPolicy();
         if (policy != null) {
             status.put("access", policy.getMode());
@@ -134,22 +145,35 @@ final class AdminServer implements AutoCloseable {
         }
     }
 
-    private String describeUnreadyState() {
-        if (stopping) {
-            return "stopping";
+    private @Nullable String findUnreadyReason() {
+        Node started = node;
+        if (stopping || started == null) {
+            return stopping ? "stopping" : "recovering";
         }
-        return environment.isWarm() ? "catching up" : "warming up";
+        String certificateDefect = CertificateService.describeDefect(environment);
+        if (certificateDefect != null) {
+            return certificateDefect;
+        }
+        return environment.isWarm() ? started.findUnreadyReason() : "warming up";
     }
 
-    private boolean isReady() {
-        Node started = node;
-        return started != null && !stopping && environment.isWarm() && started.isReady();
+    /** Logs each change of the reason, so that the log of a node that cannot become ready says why. */
+    private void scheduleReadinessLog(@Nullable String loggedReason) {
+        environment.schedule(READINESS_LOG_INTERVAL, () -> {
+            String reason = findUnreadyReason();
+            if (reason != null && !reason.equals(loggedReason)) {
+                LOG.warn("Not ready: {}", reason);
+            } else if (reason == null && loggedReason != null) {
+                LOG.info("Ready");
+            }
+            scheduleReadinessLog(reason);
+        });
     }
 
     private void registerProcessMetrics(File dataDirectory) {
         Metrics metrics = environment.getMetrics();
         Runtime runtime = Runtime.getRuntime();
-        metrics.registerGauge("signonce_ready", "1 while /readyz succeeds.", () -> isReady() ? 1 : 0);
+        metrics.registerGauge("signonce_ready", "1 while /readyz succeeds.", () -> findUnreadyReason() == null ? 1 : 0);
         metrics.registerGauge("signonce_disk_free_bytes", "Usable space of the data volume.", () ->
                 (double) dataDirectory.getUsableSpace());
         metrics.registerGauge("signonce_heap_used_bytes", "Heap in use.", () ->

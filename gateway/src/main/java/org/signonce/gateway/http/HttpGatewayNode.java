@@ -1,18 +1,21 @@
 package org.signonce.gateway.http;
 
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.GatewayNode;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ListenException;
 import org.signonce.runtime.production.ProductionEnvironment;
-import org.signonce.runtime.tls.TlsIdentity;
 
 /** A gateway that also serves the HTTP API, which {@code docs/openapi.yaml} specifies. */
 public final class HttpGatewayNode implements Node {
@@ -22,20 +25,17 @@ public final class HttpGatewayNode implements Node {
     private final ProductionEnvironment environment;
     private final GatewayNode gateway;
     private final NetworkDirectory directory;
-    private final TlsIdentity identity;
     private final InetSocketAddress address;
-    private boolean isListening;
+    private volatile @Nullable ChannelFuture binding;
 
     public HttpGatewayNode(
             ProductionEnvironment environment,
             GatewayNode gateway,
             NetworkDirectory directory,
-            TlsIdentity identity,
             InetSocketAddress address) {
         this.environment = environment;
         this.gateway = gateway;
         this.directory = directory;
-        this.identity = identity;
         this.address = address;
     }
 
@@ -43,22 +43,20 @@ public final class HttpGatewayNode implements Node {
     public void start() {
         gateway.start();
         try {
-            var _ = new HttpServer(environment, gateway.getTokenAuthority(), createRouter())
-                    .bind(address, identity)
-                    .addListener(binding -> {
-                        isListening = binding.isSuccess();
-                        if (!isListening) {
-                            environment.halt("cannot listen for HTTP on " + address, binding.cause());
-                        }
-                    });
+            binding = new HttpServer(environment, gateway.getTokenAuthority(), createRouter()).bind(address);
         } catch (SSLException exception) {
             throw new ConfigException("cannot use the TLS identity for HTTP: " + exception.getMessage(), exception);
         }
     }
 
+    /** Blocks until the port is bound. Call it after {@link #start}, outside the event loop. */
+    public void awaitListening() {
+        ListenException.awaitBinding(Objects.requireNonNull(binding), address);
+    }
+
     @Override
-    public boolean isReady() {
-        return isListening && gateway.isReady();
+    public @Nullable String findUnreadyReason() {
+        return gateway.findUnreadyReason();
     }
 
     @Override

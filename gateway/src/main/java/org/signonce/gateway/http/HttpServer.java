@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,8 +19,7 @@ import org.signonce.protocol.codec.DecodeException;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.production.NettyChannels;
 import org.signonce.runtime.production.ProductionEnvironment;
-import org.signonce.runtime.production.TlsDefaults;
-import org.signonce.runtime.tls.TlsIdentity;
+import org.signonce.runtime.production.ServerTlsContext;
 
 /** Accepts HTTPS connections, authenticates requests, and bounds their buffers. Used on the event loop. */
 final class HttpServer {
@@ -48,11 +46,9 @@ final class HttpServer {
         this.router = router;
     }
 
-    ChannelFuture bind(InetSocketAddress address, TlsIdentity identity) throws SSLException {
-        SslContext tlsContext = TlsDefaults.apply(
-                        SslContextBuilder.forServer(identity.privateKey(), identity.certificate()))
-                .protocols("TLSv1.3", "TLSv1.2")
-                .build();
+    ChannelFuture bind(InetSocketAddress address) throws SSLException {
+        var tlsContext = new ServerTlsContext(
+                environment.getLocalIdentity()::getIdentity, builder -> builder.protocols("TLSv1.3", "TLSv1.2"));
         environment
                 .getMetrics()
                 .registerGauge("signonce_gateway_http_connections", "Open HTTP connections.", connections::size);
@@ -61,7 +57,7 @@ final class HttpServer {
             if (NettyChannels.isClosedByPeer(channel)) {
                 var _ = channel.close();
             } else {
-                acceptConnection(channel, tlsContext);
+                acceptConnection(channel, tlsContext.getContext());
             }
         });
     }

@@ -63,8 +63,11 @@ public final class OperatorNode implements Node {
     }
 
     @Override
-    public boolean isReady() {
-        return map != null && map.shards().stream().noneMatch(ShardConfiguration::isGenesis) && member.isReady();
+    public @Nullable String findUnreadyReason() {
+        if (map == null || map.shards().stream().anyMatch(ShardConfiguration::isGenesis)) {
+            return "waiting for the shard map: start the operator's other nodes, and check that 'signonce node list' has this one";
+        }
+        return member.findUnreadyReason();
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.access.LedgerFacts;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +61,10 @@ public final class PartitionFacts implements LedgerFacts {
         for (OperatorRecord operator : listJoinedOperators()) {
             try {
                 if (trustedOrganizations.add(operator.organization())) {
-                    environment.getNetwork().trustOrganization(operator.organization(), operator.caCertificate());
+                    environment
+                            .getNetwork()
+                            .trustOrganization(
+                                    new OrganizationTrust(operator.organization(), operator.caCertificate()));
                 }
             } catch (IllegalArgumentException exception) {
                 LOG.warn(

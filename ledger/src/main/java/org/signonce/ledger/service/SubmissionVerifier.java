@@ -111,6 +111,11 @@ final class SubmissionVerifier {
             } else if (!isVersion2Scheduled
                     && requiresVersion2(operations.get(index).operation())) {
                 refusals[index] = Outcome.INVALID_TERMS;
+            } else if (operations.get(index).operation() instanceof Operation.RegisterOperator(var operator)
+                    && routing.directory().isNameTaken(operator)) {
+                // The network file can gain organizations, so this refusal must precede the log for a replay to be
+                // deterministic.
+                refusals[index] = Outcome.ALREADY_REGISTERED;
             } else {
                 accepted.add(operations.get(index));
             }

@@ -79,6 +79,9 @@ final class OperationRunner {
             case Operation.RegisterAcquirer registration ->
                 runAsIssuer(signed, () -> acquirers.registerAcquirer(signer, registration));
             case Operation.Issue issue -> runAsIssuer(signed, () -> issue(signed, issue));
+            case Operation.ReleaseBond(PublicKey operator)
+            when batch.isVersion3() && signer.equals(operator) ->
+                runOnce(signed, /* recordsRefusal= */ true, () -> releaseBond(signed, operator));
             case Operation.ReleaseBond release -> runAsIssuer(signed, () -> releaseBond(signed, release.operator()));
             case Operation.RegisterOperator registration ->
                 runAsIssuer(signed, () -> registerOperator(signed, registration.operator()));

@@ -104,6 +104,13 @@ public final class RegistryReplica {
         return convictions.containsKey(operator);
     }
 
+    /** Returns the number of convicted operators that are in a committee that is not retired. */
+    public long countConvictedMembers() {
+        return convictions.keySet().stream()
+                .filter(operator -> getLiabilityEndHeight(operator) == Long.MAX_VALUE)
+                .count();
+    }
+
     /** Returns the first batch in which no evidence against {@code operator} from a timely certificate can arrive. */
     long getLiabilityEndHeight(PublicKey operator) {
         return committeesById.values().stream()

@@ -1,5 +1,6 @@
 package org.signonce.protocol.access;
 
+import java.util.List;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
@@ -7,7 +8,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 
-/** The methods of key proofs, which every node serves, and of the access policy, which ledger nodes serve. */
+/** The methods of key proofs, which every node serves, of the access policy, which ledger nodes serve, and of announcements. */
 public final class AccessMethods {
     /** Returns a challenge that is valid on this connection only, for 30 to 60 s. */
     public static final Method<Empty, Hash> GET_CHALLENGE =
@@ -20,6 +21,14 @@ public final class AccessMethods {
             Access.PUBLIC,
             Codec.of(SignedQuery::readFrom),
             new Codec<>(ByteWriter::writeRaw, reader -> reader.readRaw(reader.getRemaining())));
+
+    /** Returns the newest announcement of each operator, or none if the request is the digest of those. */
+    public static final Method<Hash, List<OperatorAnnouncement>> GET_ANNOUNCEMENTS =
+            new Method<>(12, "access.get_announcements", Access.PUBLIC, Hash.CODEC, OperatorAnnouncement.LIST_CODEC);
+
+    /** Responds once the announcement is durable. Fails with {@code FAILED_PRECONDITION} if another one has its serial. */
+    public static final Method<OperatorAnnouncement, Empty> PUT_ANNOUNCEMENT =
+            new Method<>(13, "access.put_announcement", Access.PUBLIC, OperatorAnnouncement.CODEC, Empty.CODEC);
 
     public static final Method<Empty, AccessPolicy> GET_ACCESS_POLICY =
             new Method<>(341, "ledger.get_access_policy", Access.PUBLIC, Empty.CODEC, AccessPolicy.CODEC);

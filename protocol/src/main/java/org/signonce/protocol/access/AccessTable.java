@@ -55,6 +55,9 @@ public final class AccessTable {
             (principal, _) -> principal.listCommittees().stream().anyMatch(SpendFeedMethods::isFollowed));
     private static final Audience<SpendFeedQuery> NAMED_OPERATOR = new Audience<>(
             "its operator", (principal, query) -> query.operator().equals(principal.findOperatorKey()));
+    private static final Audience<OperatorAnnouncement> ADMINISTRATOR = new Audience<>(
+            "its administrator",
+            (principal, announcement) -> principal.isAdministratorOf(announcement.getOrganization()));
     private static final Audience<List<LockReference>> LOCK_OPERATOR =
             new Audience<>("its operator", AccessTable::servesLocks);
     private static final Audience<List<Spend>> SPEND_PARTY = new Audience<>(
@@ -66,6 +69,9 @@ public final class AccessTable {
     private static final Map<Integer, AccessRule<?, ?>> RULES_BY_METHOD_ID = Stream.<AccessRule<?, ?>>of(
                     define(AccessMethods.GET_CHALLENGE, Kind.OPEN, ANYONE),
                     define(AccessMethods.RUN_SIGNED_QUERY, Kind.OPEN, ANYONE),
+                    define(AccessMethods.GET_ANNOUNCEMENTS, Kind.OPEN, ANYONE),
+                    new AccessRule<>(
+                            AccessMethods.PUT_ANNOUNCEMENT, Kind.PRIVILEGED, List.of(ADMINISTRATOR, ISSUER), null),
                     define(GuarantorMethods.VOTE, Kind.OPEN, BEARER),
                     define(GuarantorMethods.GET_ROUTING_TABLE, Kind.OPEN, ANYONE),
                     restrictToOwner(GuarantorMethods.GET_OFFSETS, request -> request.lockIds().stream()),

@@ -14,6 +14,9 @@ public interface Principal {
 
     boolean isIssuer();
 
+    /** True for the certificate of that organization's administrator, which no node holds. */
+    boolean isAdministratorOf(String organization);
+
     /** True for a key with a grant, the issuer's key and a certificate of the ledger's organization. */
     boolean isAuditor();
 

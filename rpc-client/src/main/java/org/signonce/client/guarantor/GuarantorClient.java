@@ -12,6 +12,7 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
 import org.signonce.protocol.api.guarantor.RecordPage;
@@ -25,11 +26,13 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.access.QuerySigner;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.OrganizationTrust;
 
 /** Calls guarantors and caches the routing table of each operator. Use it only on the environment's event loop. */
 public final class GuarantorClient {
@@ -40,6 +43,8 @@ public final class GuarantorClient {
     private record ShardQuery<T>(EncodedRequest<List<T>> request, long partitionKey, List<Hash> lockIds) {}
 
     private final Environment environment;
+    private final NetworkDirectory directory;
+    private final AnnouncementTable announcements;
     private final NetworkId networkId;
     private final KnownLocks knownLocks;
     private final Map<PublicKey, OperatorRouter> routers = new HashMap<>();
@@ -51,6 +56,9 @@ public final class GuarantorClient {
         this.networkId = directory.parameters().networkId();
         this.knownLocks = new KnownLocks(environment.getRandom());
         this.signer = new QuerySigner(environment, networkId);
+        this.directory = directory;
+        this.announcements = new AnnouncementTable(environment, directory);
+        announcements.addListener(this::applyAnnouncement);
         directory.operators().forEach(this::addOperator);
     }
 
@@ -66,15 +74,25 @@ public final class GuarantorClient {
      * @throws IllegalArgumentException if the record has a malformed address or certificate
      */
     public void addJoinedOperator(OperatorRecord operator) {
-        List<Endpoint> seeds = operator.seedAddresses().stream()
-                .map(address -> Endpoint.of(operator.organization(), address))
-                .toList();
-        environment.getNetwork().trustOrganization(operator.organization(), operator.caCertificate());
-        addOperator(new NetworkDirectory.Operator(operator.organization(), operator.key(), seeds));
+        NetworkDirectory.Operator resolved = directory.resolveOperator(operator);
+        environment
+                .getNetwork()
+                .trustOrganization(new OrganizationTrust(operator.organization(), operator.caCertificate()));
+        addOperator(resolved);
     }
 
-    private void addOperator(NetworkDirectory.Operator operator) {
-        routers.computeIfAbsent(operator.key(), _ -> new OperatorRouter(environment, operator, routers.size()));
+    /** Returns the table from which this client learns the operators' new addresses and CAs. The caller keeps it current. */
+    public AnnouncementTable getAnnouncements() {
+        return announcements;
+    }
+
+    private void applyAnnouncement(OperatorAnnouncement announcement) {
+        NetworkDirectory.Operator operator = directory.resolveOperator(announcement.operator());
+        addOperator(operator).replaceSeeds(operator.seedEndpoints());
+    }
+
+    private OperatorRouter addOperator(NetworkDirectory.Operator operator) {
+        return routers.computeIfAbsent(operator.key(), _ -> new OperatorRouter(environment, operator, routers.size()));
     }
 
     /** Connects to the nodes of {@code operator} and fetches its routing table, so the first payment need not. */

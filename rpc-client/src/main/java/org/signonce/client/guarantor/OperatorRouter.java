@@ -26,6 +26,7 @@ final class OperatorRouter {
     private final NetworkDirectory.Operator operator;
     private final long holderBit;
     private @Nullable RoutingTable table;
+    private List<Endpoint> seedEndpoints;
     private List<Endpoint> tableEndpoints = List.of();
     /** The seeds and the nodes of the table. */
     private List<Endpoint> knownEndpoints;
@@ -40,6 +41,7 @@ final class OperatorRouter {
         this.environment = environment;
         this.operator = operator;
         this.holderBit = 1L << (operatorIndex % Long.SIZE);
+        this.seedEndpoints = operator.seedEndpoints();
         this.knownEndpoints = operator.seedEndpoints();
     }
 
@@ -88,9 +90,19 @@ final class OperatorRouter {
             return;
         }
         table = candidate;
-        knownEndpoints = Stream.concat(operator.seedEndpoints().stream(), tableEndpoints.stream())
+        updateKnownEndpoints();
+    }
+
+    void replaceSeeds(List<Endpoint> seeds) {
+        seedEndpoints = seeds;
+        updateKnownEndpoints();
+    }
+
+    private void updateKnownEndpoints() {
+        knownEndpoints = Stream.concat(seedEndpoints.stream(), tableEndpoints.stream())
                 .distinct()
                 .toList();
+        refreshIndex %= knownEndpoints.size();
     }
 
     /** Asks the next node in turn for its table, at a bounded rate. */

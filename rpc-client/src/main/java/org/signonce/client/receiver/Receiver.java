@@ -26,6 +26,7 @@ import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.metrics.Metrics;
 
@@ -106,16 +107,24 @@ public final class Receiver {
                 metrics.getCounter("signonce_receiver_hedged_rounds_total", "Batches that outlasted the hedge delay."));
     }
 
-    /** Starts following the ledger's time and registry and the watchtowers' convictions. */
+    /** Starts following the ledger's time, registry and announcements, and the watchtowers' convictions. */
     public void start() {
         timePoller.startPolling();
         registry.startPolling();
+        getAnnouncements()
+                .addListener(announcement ->
+                        guarantors.prefetch(announcement.operator().key()));
+        getAnnouncements().startPolling();
         watchtowers.subscribeToConvictions(registry::addConviction);
     }
 
     /** Connects to the operators of {@code committee}, so that its first payment need not. */
     public void connectToCommittee(Committee committee) {
         committee.operators().forEach(guarantors::prefetch);
+    }
+
+    public AnnouncementTable getAnnouncements() {
+        return guarantors.getAnnouncements();
     }
 
     public LedgerTimeBound getTimeBound() {

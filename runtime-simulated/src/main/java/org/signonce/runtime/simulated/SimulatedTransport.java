@@ -11,6 +11,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.transport.Transport;
 import org.signonce.runtime.transport.Transport.ReplyChannel;
 
@@ -44,7 +45,7 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
-    public void trustOrganization(String organization, String caCertificatePem) {
+    public void trustOrganization(OrganizationTrust trust) {
         // The simulation has no certificates: an endpoint matches a machine only if the organization is equal.
     }
 

@@ -93,7 +93,7 @@ public final class AccessGuard {
             return;
         }
         var principal = new RequestPrincipal(
-                directory, getPolicy(), facts, caller.organization(), proof, listOwnedLockIds(proof));
+                directory, getPolicy(), facts, caller.organization(), caller.name(), proof, listOwnedLockIds(proof));
         if (!rule.admitsRequest(principal, request)) {
             responder.fail(
                     proof == null ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,

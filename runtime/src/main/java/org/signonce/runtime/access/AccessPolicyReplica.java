@@ -1,6 +1,5 @@
 package org.signonce.runtime.access;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -13,6 +12,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.storage.Storage;
 import org.slf4j.Logger;
@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
 public final class AccessPolicyReplica {
     private static final Logger LOG = LoggerFactory.getLogger(AccessPolicyReplica.class);
     private static final String SNAPSHOT_NAME = "access-policy";
-    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
     /** A node with a new disk is private until any ledger node has told it the policy. */
     private static final long JOINING_SERIAL = 0;
@@ -77,8 +76,7 @@ public final class AccessPolicyReplica {
             network.register(AccessMethods.GET_ACCESS_POLICY, (_, _, responder) -> responder.respond(policy));
             network.register(AccessMethods.SET_ACCESS_POLICY, (_, next, responder) -> handleChange(next, responder));
         }
-        ledgerNodes.forEach(this::fetchPolicy);
-        schedulePoll(environment.getRandom().nextInt(ledgerNodes.size()));
+        LedgerPolling.startPolling(environment, ledgerNodes, this::fetchPolicy);
     }
 
     private void handleChange(AccessPolicy next, Responder<Empty> responder) {
@@ -92,17 +90,10 @@ public final class AccessPolicyReplica {
         }
     }
 
-    private void schedulePoll(int nodeIndex) {
-        environment.schedule(POLL_INTERVAL, () -> {
-            fetchPolicy(ledgerNodes.get(nodeIndex));
-            schedulePoll((nodeIndex + 1) % ledgerNodes.size());
-        });
-    }
-
     private void fetchPolicy(Endpoint ledgerNode) {
         environment
                 .getNetwork()
-                .call(ledgerNode, AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE, POLL_INTERVAL, result -> {
+                .call(ledgerNode, AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE, LedgerPolling.INTERVAL, result -> {
                     if (result instanceof CallResult.Success<AccessPolicy>(AccessPolicy fetched)) {
                         mergePolicy(fetched);
                     }
@@ -121,7 +112,10 @@ public final class AccessPolicyReplica {
     private void trustWatchtowers() {
         for (AccessPolicy.Watchtower watchtower : policy.watchtowers()) {
             try {
-                environment.getNetwork().trustOrganization(watchtower.organization(), watchtower.caCertificate());
+                environment
+                        .getNetwork()
+                        .trustOrganization(
+                                new OrganizationTrust(watchtower.organization(), watchtower.caCertificate()));
             } catch (IllegalArgumentException exception) {
                 LOG.warn("watchtower {} has an invalid CA certificate", watchtower.organization(), exception);
             }

@@ -2,11 +2,13 @@ package org.signonce.runtime.access;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.directory.NetworkDirectory;
 
 /** The ledger state on which access decisions depend. Used on the event loop. */
 public interface LedgerFacts {
@@ -24,6 +26,17 @@ public interface LedgerFacts {
 
     default List<OperatorRecord> listJoinedOperators() {
         return List.of();
+    }
+
+    /** Returns the voting key of the genesis or joined operator with the name {@code organization}. */
+    default Optional<PublicKey> findOperatorKey(NetworkDirectory directory, String organization) {
+        return directory
+                .findOperator(organization)
+                .map(NetworkDirectory.Operator::key)
+                .or(() -> listJoinedOperators().stream()
+                        .filter(operator -> operator.organization().equals(organization))
+                        .map(OperatorRecord::key)
+                        .findFirst());
     }
 
     /** Takes an identity key, or a current or earlier reversal key. */

@@ -8,16 +8,17 @@ import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.access.Principal;
 import org.signonce.protocol.access.SignedQuery;
 import org.signonce.protocol.api.ledger.AcquirerStatus;
-import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.tls.CertificateAuthority;
 
 /**
  * The roles of one request's sender.
  *
  * @param organization the issuer of the sender's certificate, or null without one
+ * @param name the common name in that certificate
  * @param proof the verified key proof, or null without one
  * @param ownedLockIds the IDs of the locks in {@code proof} that its key owns
  */
@@ -26,6 +27,7 @@ record RequestPrincipal(
         AccessPolicy policy,
         LedgerFacts facts,
         @Nullable String organization,
+        @Nullable String name,
         @Nullable SignedQuery proof,
         Set<Hash> ownedLockIds)
         implements Principal {
@@ -47,6 +49,11 @@ record RequestPrincipal(
     @Override
     public boolean isIssuer() {
         return holdsKey(directory.parameters().issuerKey());
+    }
+
+    @Override
+    public boolean isAdministratorOf(String other) {
+        return other.equals(organization) && CertificateAuthority.ADMINISTRATOR_NAME.equals(name);
     }
 
     @Override
@@ -79,17 +86,9 @@ record RequestPrincipal(
 
     @Override
     public @Nullable PublicKey findOperatorKey() {
-        if (organization == null) {
-            return null;
-        }
-        return directory
-                .findOperator(organization)
-                .map(NetworkDirectory.Operator::key)
-                .or(() -> facts.listJoinedOperators().stream()
-                        .filter(operator -> operator.organization().equals(organization))
-                        .map(OperatorRecord::key)
-                        .findFirst())
-                .orElse(null);
+        return organization == null
+                ? null
+                : facts.findOperatorKey(directory, organization).orElse(null);
     }
 
     @Override

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.Endpoint;
@@ -84,6 +86,20 @@ public record NetworkDirectory(
         return certificates;
     }
 
+    public NetworkDirectory withCaCertificate(String name, String caCertificate) {
+        return new NetworkDirectory(
+                parameters,
+                organizations.stream()
+                        .map(organization ->
+                                organization.name().equals(name) ? new Organization(name, caCertificate) : organization)
+                        .toList(),
+                operators,
+                committees,
+                ledgerPartitions,
+                gatewayGroups,
+                watchtowerGroups);
+    }
+
     /** Returns the primaries and mirrors, the primary of partition 0 first. */
     public List<Endpoint> listLedgerNodes() {
         return ledgerPartitions.stream()
@@ -100,6 +116,32 @@ public record NetworkDirectory(
         return operators.stream()
                 .filter(operator -> operator.organization().equals(organization))
                 .findFirst();
+    }
+
+    /** Returns whether this directory gives the name of {@code operator} to another party. */
+    public boolean isNameTaken(OperatorRecord operator) {
+        return findOperator(operator.organization())
+                .map(known -> !known.key().equals(operator.key()))
+                .orElseGet(() -> getCaCertificates().containsKey(operator.organization()));
+    }
+
+    /**
+     * Returns the routing entry of a registered or announced operator.
+     *
+     * @throws IllegalArgumentException if its name is taken, or its addresses are missing or malformed
+     */
+    public Operator resolveOperator(OperatorRecord operator) {
+        if (isNameTaken(operator)) {
+            throw new IllegalArgumentException(
+                    "the network already has an organization named '%s'".formatted(operator.organization()));
+        }
+        Arguments.requirePositive("seed address count", operator.seedAddresses().size());
+        return new Operator(
+                operator.organization(),
+                operator.key(),
+                operator.seedAddresses().stream()
+                        .map(address -> Endpoint.of(operator.organization(), address))
+                        .toList());
     }
 
     /** Returns the genesis committee with this ID. */

@@ -28,13 +28,15 @@ import org.signonce.runtime.transport.RpcNetwork;
 final class ClientConnection extends FramedConnection {
     private static final long MAX_QUEUED_BYTES = 32 << 20;
     private static final int MAX_PENDING_CALLS = 65_536;
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(100);
 
     /** After a call times out, the server must send something within this time or the connection is replaced. */
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(4);
 
     private final Endpoint endpoint;
     private final NetworkId networkId;
-    private final Runnable onClosed;
+    private final TlsContexts tlsContexts;
+    private final Consumer<ClientConnection> onClosed;
     private final IntObjectMap<Consumer<CallResult<byte[]>>> callbacks = new IntObjectHashMap<>();
     private final SequencedMap<Integer, EncodedRequest<?>> queuedRequests = new LinkedHashMap<>();
     private long queuedBytes;
@@ -44,10 +46,17 @@ final class ClientConnection extends FramedConnection {
     private boolean isPinging;
     private @Nullable CallResult<byte[]> closeFailure;
 
-    ClientConnection(EventLoop eventLoop, Channel channel, Endpoint endpoint, NetworkId networkId, Runnable onClosed) {
+    ClientConnection(
+            EventLoop eventLoop,
+            Channel channel,
+            Endpoint endpoint,
+            NetworkId networkId,
+            TlsContexts tlsContexts,
+            Consumer<ClientConnection> onClosed) {
         super(eventLoop, channel);
         this.endpoint = endpoint;
         this.networkId = networkId;
+        this.tlsContexts = tlsContexts;
         this.onClosed = onClosed;
     }
 
@@ -71,6 +80,15 @@ final class ClientConnection extends FramedConnection {
 
     boolean isIdle() {
         return callbacks.isEmpty();
+    }
+
+    /** Lets the pending calls finish or time out first. The caller must send no more. */
+    void closeWhenIdle() {
+        if (isIdle()) {
+            closeConnection("closed by the client");
+        } else {
+            eventLoop.schedule(IDLE_POLL_INTERVAL, this::closeWhenIdle);
+        }
     }
 
     boolean isEstablished() {
@@ -112,6 +130,10 @@ final class ClientConnection extends FramedConnection {
 
     @Override
     void handleHandshake(SSLSession session) {
+        if (tlsContexts.isRevoked(endpoint.organization(), session)) {
+            closeConnection("the server's certificate is revoked");
+            return;
+        }
         isEstablished = true;
         writeQueuedRequests();
     }
@@ -137,7 +159,7 @@ final class ClientConnection extends FramedConnection {
         callbacks.clear();
         queuedRequests.clear();
         queuedBytes = 0;
-        onClosed.run();
+        onClosed.accept(this);
         pendingCallbacks.forEach(callback -> deliverLater(callback, failure));
     }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.storage.StorageException;
 import org.signonce.runtime.tls.TlsIdentity;
 
@@ -96,7 +97,8 @@ public final class EnvironmentBuilder {
      */
     public ProductionEnvironment build() {
         TlsContexts tlsContexts = new TlsContexts(identity);
-        caCertificates.forEach(tlsContexts::trustOrganization);
+        caCertificates.forEach(
+                (organization, pem) -> tlsContexts.trustOrganization(new OrganizationTrust(organization, pem)));
         if (dataDirectory == null) {
             return new ProductionEnvironment(this, tlsContexts, null);
         }

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.storage.DirectoryLockedException;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.MissingDataException;
@@ -67,7 +68,7 @@ public final class LocalDisk implements Disk, Closeable {
                 return disk;
             }
         }
-        throw new StorageException("data directory %s is locked by another process".formatted(path));
+        throw new DirectoryLockedException("data directory %s is locked by another process".formatted(path));
     }
 
     @Override

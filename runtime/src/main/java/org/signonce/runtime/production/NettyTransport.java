@@ -15,6 +15,7 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.transport.Transport;
 
 /** Keeps at most one outgoing connection per endpoint and opens it on first use. */
@@ -57,8 +58,21 @@ final class NettyTransport implements Transport {
     }
 
     @Override
-    public void trustOrganization(String organization, String caCertificatePem) {
-        tlsContexts.trustOrganization(organization, caCertificatePem);
+    public void trustOrganization(OrganizationTrust trust) {
+        if (tlsContexts.trustOrganization(trust)) {
+            replaceConnections(getConnections(trust.organization()));
+        }
+    }
+
+    /** Makes later calls use new connections, which present the current identity. */
+    void replaceAllConnections() {
+        connectionsByOrganization.values().forEach(NettyTransport::replaceConnections);
+    }
+
+    private static void replaceConnections(Map<Endpoint, ClientConnection> connections) {
+        List<ClientConnection> replaced = List.copyOf(connections.values());
+        connections.clear();
+        replaced.forEach(ClientConnection::closeWhenIdle);
     }
 
     @Override
@@ -87,8 +101,8 @@ final class NettyTransport implements Transport {
 
     private ClientConnection openConnection(Endpoint endpoint) {
         Channel channel = NettyChannels.createClientChannel();
-        ClientConnection connection =
-                new ClientConnection(eventLoop, channel, endpoint, networkId, () -> removeConnection(endpoint));
+        ClientConnection connection = new ClientConnection(
+                eventLoop, channel, endpoint, networkId, tlsContexts, closed -> removeConnection(endpoint, closed));
         eventLoop
                 .getGroup()
                 .register(channel)
@@ -120,13 +134,12 @@ final class NettyTransport implements Transport {
         });
     }
 
-    private void removeConnection(Endpoint endpoint) {
+    private void removeConnection(Endpoint endpoint, ClientConnection connection) {
         Map<Endpoint, ClientConnection> connections = getConnections(endpoint.organization());
-        ClientConnection connection = connections.get(endpoint);
-        if (connection != null && connection.isEstablished()) {
-            connections.remove(endpoint);
+        if (connection.isEstablished()) {
+            connections.remove(endpoint, connection);
         } else {
-            eventLoop.schedule(RECONNECT_DELAY, () -> connections.remove(endpoint));
+            eventLoop.schedule(RECONNECT_DELAY, () -> connections.remove(endpoint, connection));
         }
     }
 }

@@ -1,6 +1,5 @@
 package org.signonce.runtime.production;
 
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -58,6 +57,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final InboundConnections inboundConnections;
     private final ForkJoinPool workers;
     private final ExecutorService diskThreads;
+    private final NettyTransport transport;
     private final RpcNetwork network;
     private final RpcServer server;
     private final Metrics metrics = new Metrics();
@@ -91,11 +91,8 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         this.diskThreads = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(name + "-disk-", 0).daemon().factory());
         String organization = builder.identity == null ? null : builder.identity.getOrganization();
-        this.network = new RpcNetwork(
-                this,
-                builder.networkId,
-                organization,
-                new NettyTransport(this, eventLoop, tlsContexts, builder.networkId));
+        this.transport = new NettyTransport(this, eventLoop, tlsContexts, builder.networkId);
+        this.network = new RpcNetwork(this, builder.networkId, organization, transport);
         this.server = new RpcServer(eventLoop, inboundConnections, tlsContexts, network, organization);
         metrics.registerGauge("signonce_rpc_connections", "Open incoming connections.", server::getConnectionCount);
     }
@@ -114,18 +111,12 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
 
     /** Accepts connections and returns the bound port; port 0 selects a free one. Blocks, so not for the event loop. */
     public int listen(String host, int port) {
-        Throwable failure;
+        var address = new InetSocketAddress(host, port);
         try {
-            ChannelFuture binding =
-                    server.bind(new InetSocketAddress(host, port)).awaitUninterruptibly();
-            if (binding.isSuccess()) {
-                return ((InetSocketAddress) binding.channel().localAddress()).getPort();
-            }
-            failure = binding.cause();
+            return ListenException.awaitBinding(server.bind(address), address);
         } catch (SSLException exception) {
-            failure = exception;
+            throw new ConfigException("cannot use the TLS identity: " + exception.getMessage(), exception);
         }
-        throw new ConfigException("cannot listen on %s:%d: %s".formatted(host, port, failure), failure);
     }
 
     /**
@@ -252,6 +243,11 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     /** Thread-safe. */
     public void setWarm(boolean isWarm) {
         this.isWarm = isWarm;
+    }
+
+    /** Returns the certificate that this environment presents. It must have one. */
+    public LocalIdentity getLocalIdentity() {
+        return new LocalIdentity(tlsContexts, transport);
     }
 
     /** Returns a network that shares no connection with any other of this environment. Use it on the event loop. */

@@ -2,13 +2,11 @@ package org.signonce.runtime.production;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.transport.RpcNetwork;
@@ -40,18 +38,20 @@ final class RpcServer {
     }
 
     ChannelFuture bind(InetSocketAddress address) throws SSLException {
-        SslContext tlsContext = tlsContexts.createServerContext();
+        ServerTlsContext tlsContext = tlsContexts.createServerContext();
         return connections.bindServer(address, channel -> {
             connectionCount.incrementAndGet();
             channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-            new ServerConnection(eventLoop, channel, this).initializeChannel(tlsContext);
+            new ServerConnection(eventLoop, channel, this).initializeChannel(tlsContext.getContext());
         });
     }
 
     /** Returns the caller of a completed handshake. Anonymous connections cannot displace one with a certificate. */
-    Caller identifyCaller(Channel channel, SSLSession session) {
-        Caller caller =
-                tlsContexts.identifyCaller(session, nextConnectionId.getAndIncrement(), getAddressPrefix(channel));
+    Caller identifyCaller(Channel channel, @Nullable ClientCertificate certificate) {
+        long connectionId = nextConnectionId.getAndIncrement();
+        Caller caller = certificate == null
+                ? new Caller(null, null, connectionId, getAddressPrefix(channel))
+                : certificate.createCaller(connectionId, getAddressPrefix(channel));
         connections.markIdentified(channel, /* isEvictable= */ caller.isAnonymous());
         return caller;
     }

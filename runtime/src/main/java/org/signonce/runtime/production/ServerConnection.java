@@ -1,6 +1,7 @@
 package org.signonce.runtime.production;
 
 import io.netty.channel.Channel;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSession;
@@ -27,9 +28,7 @@ final class ServerConnection extends FramedConnection {
     private final RpcServer server;
     private @Nullable Session session;
     private boolean isFrameTimerRunning;
-
-    /** The organization of a client that counts as anonymous because its CA was unknown at the handshake. */
-    private @Nullable String untrustedOrganization;
+    private @Nullable ClientCertificate certificate;
 
     ServerConnection(EventLoop eventLoop, Channel channel, RpcServer server) {
         super(eventLoop, channel);
@@ -38,8 +37,9 @@ final class ServerConnection extends FramedConnection {
 
     @Override
     void handleHandshake(SSLSession tlsSession) {
-        untrustedOrganization = server.getTlsContexts().findUntrustedOrganization(tlsSession);
-        Caller caller = server.identifyCaller(channel, tlsSession);
+        X509Certificate presented = TlsContexts.findPeerCertificate(tlsSession);
+        certificate = presented == null ? null : new ClientCertificate(server.getTlsContexts(), presented);
+        Caller caller = server.identifyCaller(channel, certificate);
         RequestBudget.Account account =
                 server.getQuotas().openAccount(caller, () -> runOnChannelThread(this::handleEviction));
         session = new Session(caller, account);
@@ -60,10 +60,6 @@ final class ServerConnection extends FramedConnection {
 
     @Override
     void handleInput() {
-        if (untrustedOrganization != null && server.getTlsContexts().isTrusted(untrustedOrganization)) {
-            closeConnection("the client's organization has become trusted, which takes a new handshake");
-            return;
-        }
         if (session != null) {
             server.getQuotas().recordInput(session.caller(), session.account());
         }
@@ -89,7 +85,9 @@ final class ServerConnection extends FramedConnection {
 
     @Override
     public boolean acceptFrame(FrameHeader header) {
-        if (header.kind() == FrameHeader.PING) {
+        if (certificate != null && certificate.hasTrustChanged()) {
+            closeConnection("the client's certificate has become valid or invalid, which takes a new handshake");
+        } else if (header.kind() == FrameHeader.PING) {
             writeFrame(FrameHeader.PONG, 0, header.callId(), EMPTY_BODY);
         } else if (header.kind() != FrameHeader.REQUEST || header.callId() == FrameHeader.CONNECTION_CALL_ID) {
             rejectFrame(header.callId(), ErrorCode.MALFORMED, "expected a ping, or a request with a nonzero call ID");

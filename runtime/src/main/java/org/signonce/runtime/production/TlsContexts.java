@@ -3,7 +3,6 @@ package org.signonce.runtime.production;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
@@ -14,94 +13,99 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
-import org.signonce.runtime.rpc.Caller;
-import org.signonce.runtime.tls.Pem;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.tls.TlsIdentity;
 
-/** The trusted CAs and the TLS 1.3 contexts of one environment. Only the methods for a server's connections are thread-safe. */
+/**
+ * The identity, the trusted CAs and the TLS 1.3 contexts of one environment. Changes and client contexts belong to the event
+ * loop, and the other methods are thread-safe.
+ */
 final class TlsContexts {
-    private final @Nullable TlsIdentity identity;
-    private final Map<String, X509Certificate> authorities = new ConcurrentHashMap<>();
+    private final Map<String, CertificateVerifier> verifiers = new ConcurrentHashMap<>();
     private final Map<String, SslContext> clientContexts = new HashMap<>();
+    private volatile @Nullable TlsIdentity identity;
 
     TlsContexts(@Nullable TlsIdentity identity) {
         this.identity = identity;
     }
 
-    void trustOrganization(String organization, String caCertificatePem) {
-        authorities.computeIfAbsent(organization, _ -> Pem.parseCertificate(caCertificatePem));
-    }
-
-    boolean isTrusted(String organization) {
-        return authorities.containsKey(organization);
-    }
-
-    /** Returns the organization that the client's certificate names, if its CA is not trusted. */
-    @Nullable
-    String findUntrustedOrganization(SSLSession session) {
-        try {
-            String organization =
-                    TlsIdentity.getSubjectAttribute((X509Certificate) session.getPeerCertificates()[0], "O");
-            return isTrusted(organization) ? null : organization;
-        } catch (SSLPeerUnverifiedException _) {
-            return null;
+    /** Returns whether {@code trust} took effect. */
+    boolean trustOrganization(OrganizationTrust trust) {
+        CertificateVerifier current = verifiers.get(trust.organization());
+        if (current != null && current.trust().serial() >= trust.serial()) {
+            return false;
         }
+        verifiers.put(trust.organization(), new CertificateVerifier(trust));
+        clientContexts.remove(trust.organization());
+        return true;
     }
 
-    /** Returns a context that accepts only servers with a certificate from the CA of {@code organization}. */
+    /** Returns the same object until the organization's trust changes. */
+    @Nullable
+    CertificateVerifier findVerifier(String organization) {
+        return verifiers.get(organization);
+    }
+
+    TlsIdentity getIdentity() {
+        TlsIdentity current = identity;
+        if (current == null) {
+            throw new IllegalStateException("a server needs a TLS identity");
+        }
+        return current;
+    }
+
+    void setIdentity(TlsIdentity next) {
+        identity = next;
+        clientContexts.clear();
+    }
+
+    /** Returns a context that accepts only servers with a certificate from a CA of {@code organization}. */
     SslContext getClientContext(String organization) throws SSLException {
         SslContext context = clientContexts.get(organization);
         if (context == null) {
-            X509Certificate authority = authorities.get(organization);
-            if (authority == null) {
+            CertificateVerifier verifier = verifiers.get(organization);
+            if (verifier == null) {
                 throw new SSLException("the network directory has no CA certificate for organization " + organization);
             }
             // The CA identifies the server, so the host name is not checked and a node may change its address.
-            SslContextBuilder builder =
-                    SslContextBuilder.forClient().trustManager(authority).endpointIdentificationAlgorithm(null);
-            if (identity != null) {
-                builder.keyManager(identity.privateKey(), identity.certificate());
+            SslContextBuilder builder = SslContextBuilder.forClient()
+                    .trustManager(verifier.authorities())
+                    .endpointIdentificationAlgorithm(null);
+            TlsIdentity current = identity;
+            if (current != null) {
+                builder.keyManager(current.privateKey(), current.certificate());
             }
-            context = buildContext(builder);
+            context = TlsDefaults.apply(builder).protocols("TLSv1.3").build();
             clientContexts.put(organization, context);
         }
         return context;
     }
 
-    SslContext createServerContext() throws SSLException {
-        if (identity == null) {
-            throw new IllegalStateException("a server needs a TLS identity");
-        }
-        return buildContext(SslContextBuilder.forServer(identity.privateKey(), identity.certificate())
-                .clientAuth(ClientAuth.OPTIONAL)
-                .trustManager(new DeferredClientTrustManager()));
+    ServerTlsContext createServerContext() throws SSLException {
+        return new ServerTlsContext(
+                this::getIdentity,
+                builder -> builder.protocols("TLSv1.3")
+                        .clientAuth(ClientAuth.OPTIONAL)
+                        .trustManager(new DeferredClientTrustManager()));
     }
 
-    /** Returns the caller of a completed handshake: anonymous unless its organization's CA signed its certificate. */
-    Caller identifyCaller(SSLSession session, long connectionId, long addressPrefix) {
-        Caller anonymous = new Caller(null, null, connectionId, addressPrefix);
+    /** Returns whether the peer of a completed handshake presented a certificate that {@code organization} has revoked. */
+    boolean isRevoked(String organization, SSLSession session) {
+        CertificateVerifier verifier = verifiers.get(organization);
+        X509Certificate certificate = findPeerCertificate(session);
+        return verifier != null && certificate != null && verifier.isRevoked(certificate);
+    }
+
+    static @Nullable X509Certificate findPeerCertificate(SSLSession session) {
         try {
-            X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
-            String organization = TlsIdentity.getSubjectAttribute(certificate, "O");
-            X509Certificate authority = authorities.get(organization);
-            if (authority == null) {
-                return anonymous;
-            }
-            certificate.verify(authority.getPublicKey());
-            certificate.checkValidity();
-            return new Caller(
-                    organization, TlsIdentity.getSubjectAttribute(certificate, "CN"), connectionId, addressPrefix);
-        } catch (SSLPeerUnverifiedException | GeneralSecurityException _) {
-            return anonymous;
+            return (X509Certificate) session.getPeerCertificates()[0];
+        } catch (SSLPeerUnverifiedException _) {
+            return null;
         }
-    }
-
-    private static SslContext buildContext(SslContextBuilder builder) throws SSLException {
-        return TlsDefaults.apply(builder).protocols("TLSv1.3").build();
     }
 
     /**
-     * Lets every client finish the handshake, which proves possession of the certificate's key. {@link #identifyCaller}
+     * Lets every client finish the handshake, which proves possession of the certificate's key. {@link ClientCertificate}
      * then checks the issuer, so a client of an unknown organization can still call public methods.
      */
     private static final class DeferredClientTrustManager implements X509TrustManager {

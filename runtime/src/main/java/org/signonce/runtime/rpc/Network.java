@@ -26,12 +26,11 @@ public interface Network {
     <R> void call(Endpoint endpoint, EncodedRequest<R> request, Duration timeout, Consumer<CallResult<R>> callback);
 
     /**
-     * Trusts the CA of an organization that joined after this environment started. An organization that is already
-     * trusted keeps its CA.
+     * Trusts the CAs of an organization. One that is already trusted changes only for a higher serial.
      *
-     * @throws IllegalArgumentException if {@code caCertificatePem} is not a certificate
+     * @throws IllegalArgumentException if {@code trust} holds no valid certificate
      */
-    void trustOrganization(String organization, String caCertificatePem);
+    void trustOrganization(OrganizationTrust trust);
 
     /** Frees the connection to {@code endpoint}, if there is one and it has no pending call. A later call connects again. */
     default void closeIdleConnection(Endpoint endpoint) {}

@@ -7,6 +7,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,6 +24,7 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -32,10 +34,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The CA of one organization. It issues ECDSA P-256 certificates for that organization's nodes and administrators. */
 public final class CertificateAuthority {
+    /** The common name of the certificate with which commands administer the organization. */
+    public static final String ADMINISTRATOR_NAME = "admin";
+
+    public static final int DEFAULT_LIFETIME_DAYS = 3650;
+
+    private static final Duration LIFETIME = Duration.ofDays(DEFAULT_LIFETIME_DAYS);
+
     /** Certificates are backdated so that a peer with a slow wall clock accepts them. */
     private static final Duration BACKDATING = Duration.ofDays(365);
 
-    private static final Duration LIFETIME = Duration.ofDays(3650);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final TlsIdentity root;
@@ -45,7 +53,9 @@ public final class CertificateAuthority {
     }
 
     public static CertificateAuthority generate(String organization) {
-        return new CertificateAuthority(createIdentity(organization, organization + " CA", List.of(), null));
+        // OpenSSL finds an issuer by its name, so a CA and its replacement need different names.
+        X500Name subject = createName(organization, "%s CA %08x".formatted(organization, RANDOM.nextInt()));
+        return new CertificateAuthority(createIdentity(subject, generateKeys(), LIFETIME, List.of(), null));
     }
 
     public static CertificateAuthority read(Path path) {
@@ -64,31 +74,73 @@ public final class CertificateAuthority {
 
     /** Issues an identity. The RPC transport ignores {@code hosts}; HTTPS clients match them against the URL. */
     public TlsIdentity issue(String name, String... hosts) {
-        return createIdentity(root.getOrganization(), name, Arrays.asList(hosts), root);
+        return issue(name, LIFETIME, hosts);
     }
 
-    private static TlsIdentity createIdentity(
-            String organization, String name, List<String> hosts, @Nullable TlsIdentity issuer) {
+    public TlsIdentity issue(String name, Duration lifetime, String... hosts) {
+        return createIdentity(
+                createName(root.getOrganization(), name), generateKeys(), lifetime, Arrays.asList(hosts), root);
+    }
+
+    /** Returns this CA with a new certificate of the same name and key. Either certificate verifies what either has issued. */
+    public CertificateAuthority renewCertificate() {
+        var keys = new KeyPair(root.certificate().getPublicKey(), root.privateKey());
+        return new CertificateAuthority(
+                createIdentity(createName(root.getOrganization(), root.getName()), keys, LIFETIME, List.of(), null));
+    }
+
+    public X509Certificate getCertificate() {
+        return root.certificate();
+    }
+
+    public static boolean isIssuedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
+    }
+
+    private static KeyPair generateKeys() {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
-            KeyPair keys = generator.generateKeyPair();
-            X500Name subject = createName(organization, name);
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("cannot generate a P-256 key", exception);
+        }
+    }
+
+    private static TlsIdentity createIdentity(
+            X500Name subject, KeyPair keys, Duration lifetime, List<String> hosts, @Nullable TlsIdentity issuer) {
+        try {
             Instant now = Instant.now();
             X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
-                    issuer == null ? subject : createName(organization, issuer.getName()),
+                    issuer == null ? subject : createName(issuer.getOrganization(), issuer.getName()),
                     new BigInteger(127, RANDOM).add(BigInteger.ONE),
                     Date.from(now.minus(BACKDATING)),
-                    Date.from(now.plus(LIFETIME)),
+                    Date.from(now.plus(lifetime)),
                     subject,
                     keys.getPublic());
             addExtensions(builder, issuer == null, hosts);
+            // Strict verifiers, such as that of Python 3.13, require both key identifiers.
+            var extensions = new JcaX509ExtensionUtils();
+            builder.addExtension(
+                    Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(keys.getPublic()));
+            builder.addExtension(
+                    Extension.authorityKeyIdentifier,
+                    false,
+                    extensions.createAuthorityKeyIdentifier(
+                            issuer == null
+                                    ? keys.getPublic()
+                                    : issuer.certificate().getPublicKey()));
             ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA")
                     .build(issuer == null ? keys.getPrivate() : issuer.privateKey());
             return new TlsIdentity(
                     new JcaX509CertificateConverter().getCertificate(builder.build(signer)), keys.getPrivate());
         } catch (GeneralSecurityException | OperatorCreationException | IOException exception) {
-            throw new IllegalStateException("cannot create a certificate for " + name, exception);
+            throw new IllegalStateException("cannot create a certificate for " + subject, exception);
         }
     }
 

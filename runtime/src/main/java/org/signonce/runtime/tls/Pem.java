@@ -10,6 +10,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** PEM text for X.509 certificates and PKCS #8 elliptic curve keys. */
 public final class Pem {
@@ -28,6 +30,14 @@ public final class Pem {
         }
     }
 
+    /** Parses a sequence of one or more certificates, or throws {@link IllegalArgumentException}. */
+    public static List<X509Certificate> parseCertificates(String text) {
+        return Pattern.compile("(?<=-----END " + CERTIFICATE + "-----)")
+                .splitAsStream(text.strip())
+                .map(Pem::parseCertificate)
+                .toList();
+    }
+
     static PrivateKey parsePrivateKey(String text) {
         try {
             return KeyFactory.getInstance("EC")
@@ -37,7 +47,7 @@ public final class Pem {
         }
     }
 
-    static String formatCertificate(X509Certificate certificate) {
+    public static String formatCertificate(X509Certificate certificate) {
         try {
             return formatBlock(CERTIFICATE, certificate.getEncoded());
         } catch (CertificateException exception) {

@@ -14,10 +14,15 @@ public record TlsIdentity(X509Certificate certificate, PrivateKey privateKey) {
     public static TlsIdentity read(Path path) {
         String text = AtomicFiles.readPrivate(path);
         try {
-            return new TlsIdentity(Pem.parseCertificate(text), Pem.parsePrivateKey(text));
+            return parsePem(text);
         } catch (IllegalArgumentException exception) {
             throw new ConfigException(path + ": " + exception.getMessage(), exception);
         }
+    }
+
+    /** Parses the text that {@link #formatPem} returns, or throws {@link IllegalArgumentException}. */
+    public static TlsIdentity parsePem(String text) {
+        return new TlsIdentity(Pem.parseCertificate(text), Pem.parsePrivateKey(text));
     }
 
     /** Returns the value of the subject attribute {@code type}, or an empty string if there is none. */
@@ -36,8 +41,12 @@ public record TlsIdentity(X509Certificate certificate, PrivateKey privateKey) {
 
     /** Writes the certificate and key as one PEM file that only its owner can read. */
     public void write(Path path) {
-        AtomicFiles.writePrivate(
-                path, Pem.formatCertificate(certificate) + Pem.formatBlock(Pem.PRIVATE_KEY, privateKey.getEncoded()));
+        AtomicFiles.writePrivate(path, formatPem());
+    }
+
+    /** Returns the certificate and the private key. */
+    public String formatPem() {
+        return Pem.formatCertificate(certificate) + Pem.formatBlock(Pem.PRIVATE_KEY, privateKey.getEncoded());
     }
 
     public String getOrganization() {

@@ -24,6 +24,7 @@ import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.transport.Transport.ReplyChannel;
 
@@ -109,8 +110,8 @@ public final class RpcNetwork implements Network {
     }
 
     @Override
-    public void trustOrganization(String organization, String caCertificatePem) {
-        transport.trustOrganization(organization, caCertificatePem);
+    public void trustOrganization(OrganizationTrust trust) {
+        transport.trustOrganization(trust);
     }
 
     /** Returns the message of a {@code TOO_LARGE} error. */

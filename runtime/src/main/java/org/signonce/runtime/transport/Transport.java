@@ -6,6 +6,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.OrganizationTrust;
 
 /** Carries encoded requests and replies for {@link RpcNetwork}. */
 public interface Transport {
@@ -27,7 +28,7 @@ public interface Transport {
     Cancellable send(Endpoint endpoint, EncodedRequest<?> request, Consumer<CallResult<byte[]>> onReply);
 
     /** See {@link Network#trustOrganization}. */
-    void trustOrganization(String organization, String caCertificatePem);
+    void trustOrganization(OrganizationTrust trust);
 
     /** See {@link Network#closeIdleConnection}. */
     default void closeIdleConnection(Endpoint endpoint) {}

@@ -136,7 +136,7 @@ class TransportTest {
     void shouldNameTheAddressThatIsInUse() {
         ProductionEnvironment second = fixture.createEnvironment(ALPHA.issue("second"));
         assertThatThrownBy(() -> second.listen("127.0.0.1", fixture.endpoint.port()))
-                .isInstanceOf(ConfigException.class)
+                .isInstanceOf(ListenException.class)
                 .hasMessageContaining(fixture.endpoint.toAddress());
     }
 

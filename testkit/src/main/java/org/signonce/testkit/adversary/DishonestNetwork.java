@@ -23,6 +23,7 @@ import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.testkit.workload.OperatorSpec;
 
@@ -72,8 +73,8 @@ public final class DishonestNetwork implements Network {
     }
 
     @Override
-    public void trustOrganization(String organization, String caCertificatePem) {
-        delegate.trustOrganization(organization, caCertificatePem);
+    public void trustOrganization(OrganizationTrust trust) {
+        delegate.trustOrganization(trust);
     }
 
     private final class AlteringResponder implements Responder<VoteResponse> {

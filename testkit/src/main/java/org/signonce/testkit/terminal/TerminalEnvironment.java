@@ -20,6 +20,7 @@ import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.storage.Storage;
 import org.signonce.testkit.fault.process.ForwardingEnvironment;
 
@@ -133,8 +134,8 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
     }
 
     @Override
-    public void trustOrganization(String organization, String caCertificatePem) {
-        connections.getNetwork().trustOrganization(organization, caCertificatePem);
+    public void trustOrganization(OrganizationTrust trust) {
+        connections.getNetwork().trustOrganization(trust);
     }
 
     /** Answers when every request has its result. The first failure fails them all, as it would in one request. */

@@ -11,7 +11,7 @@ public record OperatorRecord(PublicKey key, String organization, String caCertif
         implements Encodable {
     private static final int MAX_NAME_BYTES = 255;
     private static final int MAX_CERTIFICATE_BYTES = 8192;
-    private static final int MAX_SEEDS = 32;
+    public static final int MAX_SEEDS = 32;
 
     public OperatorRecord {
         seedAddresses = List.copyOf(seedAddresses);

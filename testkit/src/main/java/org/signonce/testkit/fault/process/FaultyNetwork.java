@@ -22,6 +22,7 @@ import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.rpc.Responder;
 
 /**
@@ -111,8 +112,8 @@ final class FaultyNetwork implements Network {
     }
 
     @Override
-    public void trustOrganization(String organization, String caCertificatePem) {
-        delegate.trustOrganization(organization, caCertificatePem);
+    public void trustOrganization(OrganizationTrust trust) {
+        delegate.trustOrganization(trust);
     }
 
     /** Runs {@code task} after the link's delay and after the earlier messages of {@code direction}. */

@@ -1,0 +1,84 @@
+package org.signonce.cli.cluster;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.RetryRecord;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.HostList;
+import org.signonce.cluster.NodeLayout;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.admin.AdminSession;
+import org.signonce.cluster.admin.OperatorAdmin;
+import org.signonce.cluster.admin.OperatorAnnouncer;
+import org.signonce.cluster.deploy.DeploymentGenerator;
+import org.signonce.cluster.local.LocalCluster;
+
+/** The steps that {@code node add}, {@code remove} and {@code replace} share. Each is safe to repeat. */
+record NodeProvisioner(OperatorOptions options, OperatorAdmin admin) {
+    /** Returns the node that {@code retry} names under {@code retryKey}, or generates one. A null {@code host} is this machine. */
+    NodeSpec findOrCreateNode(RetryRecord retry, String retryKey, @Nullable String host, HostOptions hostOptions)
+            throws IOException {
+        Deployment deployment = options.loadDeployment();
+        Optional<String> createdName = retry.findValue(retryKey, String.class);
+        for (NodeSpec node : deployment.nodes()) {
+            if (createdName.equals(Optional.of(node.name()))) {
+                return node;
+            }
+        }
+        String operator = options.getOperatorName(deployment);
+        Set<String> revokedNames = new OperatorAnnouncer(admin.getSession()).getRevokedNames();
+        NodeSpec node;
+        if (host != null) {
+            node = NodeLayout.createNextNode(
+                    deployment, operator, revokedNames, HostList.requireHost(host), hostOptions.firstPort);
+            new DeploymentGenerator(deployment, hostOptions.exposesMetrics).addNode(node);
+        } else if (deployment.listOperatorNodes(operator).stream().allMatch(NodeProvisioner::isLocal)) {
+            node = LocalCluster.addNode(deployment, operator, revokedNames);
+        } else {
+            throw new IllegalArgumentException(
+                    "pass --host, because the nodes of %s run on other machines".formatted(operator));
+        }
+        retry.storeIfAbsent(retryKey, String.class, node.name());
+        return node;
+    }
+
+    static boolean isLocal(NodeSpec node) {
+        return node.host().equals(NodeLayout.LOOPBACK_HOST);
+    }
+
+    void startLocalNodes(List<NodeSpec> nodes) throws IOException, InterruptedException {
+        try (LocalCluster cluster = LocalCluster.attach(options.getDirectory())) {
+            for (NodeSpec node : nodes) {
+                if (cluster.findProcess(node).isEmpty()) {
+                    cluster.startNode(node);
+                }
+            }
+            cluster.waitUntilReady(nodes, options.output::printProgress);
+        }
+    }
+
+    String describeInstallation(NodeSpec node) throws IOException {
+        return "copy %s to %s and run 'signonce init' and 'signonce start' in it"
+                .formatted(options.loadDeployment().getNodeDirectory(node), node.host());
+    }
+
+    /** Removes drained nodes from the shard map, revokes their certificates, and stops those that run on this machine. */
+    void removeNodes(List<String> names) throws IOException, InterruptedException {
+        for (String name : names) {
+            admin.removeNode(name);
+        }
+        // A new session sees the nodes that this command has added.
+        try (AdminSession session = options.openSession();
+                LocalCluster cluster = LocalCluster.attach(options.getDirectory())) {
+            new OperatorAnnouncer(session).revokeNodes(names);
+            List<NodeSpec> nodes = cluster.getDeployment().nodes().stream()
+                    .filter(node -> names.contains(node.name()))
+                    .toList();
+            cluster.stopNodes(nodes);
+            cluster.getDeployment().withoutNodes(nodes).saveManifest();
+        }
+    }
+}

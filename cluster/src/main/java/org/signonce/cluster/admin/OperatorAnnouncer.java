@@ -1,0 +1,189 @@
+package org.signonce.cluster.admin;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.deploy.OperatorGenerator;
+import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.OperatorAnnouncement;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/** Publishes the addresses and CAs in an operator's cluster directory, and its revocations. Methods block. */
+public final class OperatorAnnouncer {
+    /** A node polls the ledger every 2 s, and at least every second poll reaches a primary. */
+    private static final Duration PROPAGATION_DELAY = Duration.ofSeconds(5);
+
+    private final AdminSession session;
+    private final SigningKey votingKey;
+    private final Set<String> revokedNames = new TreeSet<>();
+    private long serial;
+
+    /** Continues from the newest announcement that the ledger or the operator's nodes have. */
+    public OperatorAnnouncer(AdminSession session) {
+        this.session = session;
+        votingKey = session.keys.readSigningKey();
+        List<Endpoint> sources = Stream.concat(session.directory.listLedgerNodes().stream(), listOwnNodes().stream())
+                .toList();
+        Collection<CallResult<Optional<OperatorAnnouncement>>> results =
+                fetchAnnouncements(sources).values();
+        if (results.stream().noneMatch(CallResult.Success.class::isInstance)) {
+            throw new CallFailedException(
+                    ErrorCode.UNAVAILABLE,
+                    "neither the ledger nor a node of %s answers; check the network, and that they are upgraded"
+                            .formatted(session.organization));
+        }
+        results.stream()
+                .filter(CallResult.Success.class::isInstance)
+                .flatMap(result -> result.getOrThrow().stream())
+                .max(Comparator.comparingLong(OperatorAnnouncement::serial))
+                .ifPresent(newest -> {
+                    serial = newest.serial();
+                    revokedNames.addAll(newest.revokedNames());
+                });
+    }
+
+    public Set<String> getRevokedNames() {
+        return Set.copyOf(revokedNames);
+    }
+
+    /** Makes every node refuse the certificates of {@code nodeNames}, and clients forget their addresses. */
+    public void revokeNodes(Collection<String> nodeNames) throws InterruptedException {
+        revokedNames.addAll(nodeNames);
+        publishAnnouncement();
+    }
+
+    /** Drops the revocations, once no trusted CA has issued a revoked certificate. */
+    void clearRevocations() {
+        revokedNames.retainAll(
+                session.deployment.nodes().stream().map(NodeSpec::name).toList());
+    }
+
+    /** Returns once every ledger primary has stored a new announcement, and every reachable node and gateway uses it. */
+    public OperatorAnnouncement publishAnnouncement() throws InterruptedException {
+        OperatorAnnouncement announcement = signAnnouncement();
+        session.reportProgress("Announcing the addresses and certificates of %s; that takes about %d s"
+                .formatted(session.organization, PROPAGATION_DELAY.toSeconds()));
+        // The operator's nodes come first, so that a revocation protects them even while the ledger is down.
+        session.callNodes(listOwnNodes(), AccessMethods.PUT_ANNOUNCEMENT, announcement);
+        Path publicFile = session.deployment.directory().resolve(OperatorGenerator.PUBLIC_FILE);
+        if (Files.exists(publicFile)) {
+            Json.write(publicFile, announcement.operator());
+            if (isUnregistered()) {
+                session.reportProgress("%s is not registered yet; send the updated %s to the issuer"
+                        .formatted(session.organization, publicFile));
+                return announcement;
+            }
+        }
+        session.repeatUntilDone("the ledger to store the announcement", () -> submitToLedger(announcement));
+        long storedNanos = System.nanoTime();
+        session.repeatUntilDone("the announcement to reach", () -> listOutdatedNodes(storedNanos));
+        return announcement;
+    }
+
+    OperatorAnnouncement signAnnouncement() {
+        List<String> addresses = listOwnNodes().stream()
+                .map(Endpoint::toAddress)
+                .limit(OperatorRecord.MAX_SEEDS)
+                .toList();
+        var operator = new OperatorRecord(
+                votingKey.getPublicKey(), session.organization, session.keys.readCaCertificates(), addresses);
+        return OperatorAnnouncement.sign(
+                session.directory.parameters().networkId(), ++serial, operator, List.copyOf(revokedNames), votingKey);
+    }
+
+    private boolean isUnregistered() {
+        return session.callNode(
+                                session.directory.listLedgerNodes().getFirst(),
+                                LedgerMethods.GET_REGISTRY,
+                                Empty.INSTANCE)
+                        instanceof CallResult.Success<Registry>(Registry registry)
+                && registry.joinedOperators().stream()
+                        .noneMatch(operator -> operator.key().equals(votingKey.getPublicKey()));
+    }
+
+    private List<String> submitToLedger(OperatorAnnouncement announcement) {
+        List<Endpoint> primaries = session.directory.ledgerPartitions().stream()
+                .map(NetworkDirectory.LedgerPartition::primary)
+                .toList();
+        List<String> pending = new ArrayList<>();
+        for (CallResult<Empty> result : session.callNodes(primaries, AccessMethods.PUT_ANNOUNCEMENT, announcement)
+                .values()) {
+            if (result instanceof CallResult.Failure<Empty>(ErrorCode code, String message)) {
+                if (!code.isRetryable()) {
+                    throw new CallFailedException(
+                            code,
+                            code == ErrorCode.UNAUTHENTICATED
+                                    ? "the ledger refuses admin.pem. If it has expired, run 'signonce certificate renew'. If its CA was replaced, use the newer cluster directory, or run 'signonce certificate reset-ca'"
+                                    : message);
+                }
+                pending.add(message);
+            }
+        }
+        return pending;
+    }
+
+    /** A node that the administrator cannot reach counts until it has had the time to poll the ledger. */
+    private List<String> listOutdatedNodes(long storedNanos) {
+        boolean hasDelayElapsed = System.nanoTime() - storedNanos > PROPAGATION_DELAY.toNanos();
+        List<Endpoint> nodes = new ArrayList<>(listOwnNodes());
+        nodes.addAll(session.directory.listLedgerNodes());
+        session.directory.gatewayGroups().forEach(group -> nodes.addAll(group.members()));
+        List<String> outdated = new ArrayList<>();
+        fetchAnnouncements(nodes).forEach((node, result) -> {
+            if (result instanceof CallResult.Failure<?> failure) {
+                if (failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                    outdated.add(node + ", which needs an upgrade");
+                } else if (!hasDelayElapsed) {
+                    outdated.add(failure.message());
+                }
+            } else if (result.getOrThrow()
+                    .filter(announcement -> announcement.serial() >= serial)
+                    .isEmpty()) {
+                outdated.add(node.toString());
+            }
+        });
+        return outdated;
+    }
+
+    private Map<Endpoint, CallResult<Optional<OperatorAnnouncement>>> fetchAnnouncements(List<Endpoint> nodes) {
+        Map<Endpoint, CallResult<Optional<OperatorAnnouncement>>> results = new LinkedHashMap<>();
+        session.callNodes(nodes, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO)
+                .forEach((node, result) -> results.put(node, result.map(this::findOwnAnnouncement)));
+        return results;
+    }
+
+    private Optional<OperatorAnnouncement> findOwnAnnouncement(List<OperatorAnnouncement> announcements) {
+        return announcements.stream()
+                .filter(announcement -> announcement.getOrganization().equals(session.organization))
+                .findFirst();
+    }
+
+    private List<Endpoint> listOwnNodes() {
+        return session.deployment.listOperatorNodes(session.organization).stream()
+                .filter(node -> !revokedNames.contains(node.name()))
+                .map(NodeSpec::toEndpoint)
+                .toList();
+    }
+}

@@ -1,0 +1,142 @@
+package org.signonce.cluster.node;
+
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.FileReloader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.production.LocalIdentity;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.storage.IoQueue;
+import org.signonce.runtime.tls.CertificateAuthority;
+import org.signonce.runtime.tls.Pem;
+import org.signonce.runtime.tls.TlsIdentity;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Replaces a running node's certificate when its file changes or its administrator sends one, and reports its validity. */
+public final class CertificateService {
+    private static final Logger LOG = LoggerFactory.getLogger(CertificateService.class);
+    private static final Codec<String> PEM =
+            new Codec<>(ByteWriter::writeString, reader -> reader.readString("PEM text", 16_384));
+
+    /** Returns the certificate that the node presents to new connections. */
+    public static final Method<Empty, String> GET_CERTIFICATE =
+            new Method<>(14, "node.get_certificate", Access.SAME_ORGANIZATION, Empty.CODEC, PEM);
+
+    /** Takes a certificate and its key from the administrator. Responds once the node has stored them and presents them. */
+    public static final Method<String, Empty> INSTALL_IDENTITY =
+            new Method<>(15, "node.install_identity", Access.SAME_ORGANIZATION, PEM, Empty.CODEC);
+
+    private final ProductionEnvironment environment;
+    private final LocalIdentity local;
+    private final Path tlsFile;
+    private final IoQueue fileQueue;
+
+    CertificateService(ProductionEnvironment environment, Path tlsFile) {
+        this.environment = environment;
+        this.local = environment.getLocalIdentity();
+        this.tlsFile = tlsFile;
+        this.fileQueue = environment.getStorage().createIoQueue();
+    }
+
+    /** Returns why peers refuse the certificate of {@code environment} and how to repair that, or null if it is valid. */
+    public static @Nullable String describeDefect(ProductionEnvironment environment) {
+        LocalIdentity local = environment.getLocalIdentity();
+        String defect = local.findDefect(local.getIdentity().certificate());
+        return defect == null
+                ? null
+                : "this node's certificate %s. Run 'signonce certificate list' on the administration machine"
+                        .formatted(defect);
+    }
+
+    void start() {
+        // Reads and writes share a queue, so a read of the previous file cannot undo an installation.
+        FileReloader.watchFile(environment, fileQueue, this::readFile, this::adoptIdentity);
+        environment
+                .getNetwork()
+                .register(
+                        GET_CERTIFICATE,
+                        (_, _, responder) -> responder.respond(
+                                Pem.formatCertificate(local.getIdentity().certificate())));
+        environment.getNetwork().register(INSTALL_IDENTITY, (caller, text, responder) -> {
+            if (CertificateAuthority.ADMINISTRATOR_NAME.equals(caller.name())) {
+                fileQueue.submit(
+                        () -> writeFile(text),
+                        result -> result.map(this::adoptIdentity).sendTo(responder));
+            } else {
+                responder.fail(
+                        ErrorCode.FORBIDDEN, INSTALL_IDENTITY.name() + " requires the administrator's certificate");
+            }
+        });
+        registerExpiryGauge("node", () -> Optional.of(local.getIdentity().certificate()));
+        registerExpiryGauge("ca", local::findIssuer);
+    }
+
+    private void registerExpiryGauge(String label, Supplier<Optional<X509Certificate>> source) {
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "signonce_certificate_expiry_timestamp_seconds",
+                        "The Unix time at which the node's certificate, or that of its CA, expires.",
+                        () -> source.get()
+                                .map(certificate -> (double)
+                                        certificate.getNotAfter().toInstant().getEpochSecond())
+                                .orElse(Double.NaN),
+                        "certificate",
+                        label);
+    }
+
+    private TlsIdentity readFile() {
+        TlsIdentity identity = TlsIdentity.read(tlsFile);
+        try {
+            return identity.equals(local.getIdentity()) ? identity : requireValid(identity);
+        } catch (IllegalArgumentException exception) {
+            throw new ConfigException(tlsFile + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    private CallResult<TlsIdentity> writeFile(String text) {
+        try {
+            TlsIdentity identity = requireValid(TlsIdentity.parsePem(text));
+            identity.write(tlsFile);
+            return new CallResult.Success<>(identity);
+        } catch (IllegalArgumentException | ConfigException exception) {
+            return new CallResult.Failure<>(ErrorCode.FAILED_PRECONDITION, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private TlsIdentity requireValid(TlsIdentity identity) {
+        TlsIdentity current = local.getIdentity();
+        if (!identity.certificate()
+                .getSubjectX500Principal()
+                .equals(current.certificate().getSubjectX500Principal())) {
+            throw new IllegalArgumentException(
+                    "expected a certificate of %s, got one of %s".formatted(current.getName(), identity.getName()));
+        }
+        String defect = local.findDefect(identity.certificate());
+        if (defect != null) {
+            throw new IllegalArgumentException("the certificate " + defect);
+        }
+        return identity;
+    }
+
+    private Empty adoptIdentity(TlsIdentity identity) {
+        if (!identity.equals(local.getIdentity())) {
+            local.replaceIdentity(identity);
+            LOG.info(
+                    "Presenting a new certificate, which expires at {}",
+                    identity.certificate().getNotAfter().toInstant());
+        }
+        return Empty.INSTANCE;
+    }
+}

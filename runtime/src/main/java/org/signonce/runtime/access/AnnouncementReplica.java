@@ -1,0 +1,86 @@
+package org.signonce.runtime.access;
+
+import java.util.List;
+import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.OperatorAnnouncement;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.storage.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stores and serves a node's {@link AnnouncementTable}, so that a restart needs no ledger to reach the operators. */
+public final class AnnouncementReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(AnnouncementReplica.class);
+    private static final String SNAPSHOT_NAME = "operator-announcements";
+
+    private final Environment environment;
+    private final NetworkDirectory directory;
+    private final AnnouncementTable table;
+
+    public AnnouncementReplica(Environment environment, NetworkDirectory directory, AnnouncementTable table) {
+        this.environment = environment;
+        this.directory = directory;
+        this.table = table;
+    }
+
+    /** Loads the stored announcements. The caller makes the table poll. */
+    public void start() {
+        Storage storage = environment.getStorage();
+        storage.readSnapshot(SNAPSHOT_NAME)
+                .ifPresent(bytes -> table.mergeAnnouncements(OperatorAnnouncement.LIST_CODEC.decode(
+                        directory.parameters().networkId(), bytes)));
+        table.addListener(announcement -> {
+            storage.writeSnapshotBlocking(
+                    SNAPSHOT_NAME, OperatorAnnouncement.LIST_CODEC.encode(table.listAnnouncements()));
+            LOG.info(
+                    "Adopted the announcement of {} with serial={}, addresses={} and revoked_names={}",
+                    announcement.getOrganization(),
+                    announcement.serial(),
+                    announcement.operator().seedAddresses(),
+                    announcement.revokedNames());
+        });
+        environment
+                .getNetwork()
+                .register(
+                        AccessMethods.GET_ANNOUNCEMENTS,
+                        (_, digest, responder) -> responder.respond(
+                                digest.equals(table.getDigest()) ? List.of() : table.listAnnouncements()));
+    }
+
+    /** Takes new announcements from the operators of the network directory and of {@code facts}. */
+    public void acceptAnnouncements(LedgerFacts facts) {
+        environment
+                .getNetwork()
+                .register(
+                        AccessMethods.PUT_ANNOUNCEMENT,
+                        (_, next, responder) -> putAnnouncement(facts, next).sendTo(responder));
+    }
+
+    private CallResult<Empty> putAnnouncement(LedgerFacts facts, OperatorAnnouncement next) {
+        if (!facts.isRecovered()) {
+            return new CallResult.Failure<>(
+                    ErrorCode.UNAVAILABLE, "this node is a mirror, or its partition is recovering");
+        }
+        if (facts.findOperatorKey(directory, next.getOrganization())
+                .filter(next.operator().key()::equals)
+                .isEmpty()) {
+            return new CallResult.Failure<>(
+                    ErrorCode.NOT_FOUND,
+                    "operator %s is not registered with this key".formatted(next.getOrganization()));
+        }
+        try {
+            OperatorAnnouncement newest = table.mergeAnnouncement(next);
+            return newest.equals(next)
+                    ? new CallResult.Success<>(Empty.INSTANCE)
+                    : new CallResult.Failure<>(
+                            ErrorCode.FAILED_PRECONDITION,
+                            "another announcement has serial=%d; repeat the command".formatted(newest.serial()));
+        } catch (IllegalArgumentException exception) {
+            return new CallResult.Failure<>(ErrorCode.INVALID_ARGUMENT, String.valueOf(exception.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package org.signonce.runtime.production;
+
+import java.security.cert.X509Certificate;
+import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.tls.TlsIdentity;
+
+/** The certificate that the client of one connection presented. Used on that connection's thread. */
+final class ClientCertificate {
+    private final TlsContexts contexts;
+    private final X509Certificate certificate;
+    private final String organization;
+    private final boolean isTrusted;
+    private @Nullable CertificateVerifier lastVerifier;
+
+    ClientCertificate(TlsContexts contexts, X509Certificate certificate) {
+        this.contexts = contexts;
+        this.certificate = certificate;
+        organization = TlsIdentity.getSubjectAttribute(certificate, "O");
+        lastVerifier = contexts.findVerifier(organization);
+        isTrusted = isValid(lastVerifier, certificate);
+    }
+
+    /** Returns an anonymous caller unless the certificate was valid at the handshake. */
+    Caller createCaller(long connectionId, long addressPrefix) {
+        return isTrusted
+                ? new Caller(
+                        organization, TlsIdentity.getSubjectAttribute(certificate, "CN"), connectionId, addressPrefix)
+                : new Caller(null, null, connectionId, addressPrefix);
+    }
+
+    /** Returns whether a change of the organization's trust has made the certificate valid or invalid since the handshake. */
+    @SuppressWarnings("ReferenceEquality") // This runs for each request, and a verifier is replaced at each change.
+    boolean hasTrustChanged() {
+        CertificateVerifier verifier = contexts.findVerifier(organization);
+        if (verifier != lastVerifier) {
+            if (isValid(verifier, certificate) != isTrusted) {
+                return true;
+            }
+            lastVerifier = verifier;
+        }
+        return false;
+    }
+
+    private static boolean isValid(@Nullable CertificateVerifier verifier, X509Certificate certificate) {
+        return verifier != null && verifier.findDefect(certificate) == null;
+    }
+}
