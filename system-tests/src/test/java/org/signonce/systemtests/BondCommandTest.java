@@ -1,13 +1,11 @@
 package org.signonce.systemtests;
 
-import java.util.List;
-import org.signonce.cluster.NodeProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -18,6 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.crypto.PublicKey;
@@ -188,15 +187,27 @@ class BondCommandTest {
         JoinedOperator beta = JoinedOperator.generateFiles(CLUSTER, "beta");
         CLUSTER.runCommand("operator", "register", beta.getPublicFile()).requireSuccess();
         Path keyFile = beta.postBond();
-        assertThat(CLUSTER.runCommand("operator", "retire", "operator-3").stderr()).contains("pass --successor");
-        CLUSTER.runCommand("operator", "retire", "operator-3", "--successor", "beta").requireSuccess();
+        assertThat(CLUSTER.runCommand("operator", "retire", "operator-3").stderr())
+                .contains("pass --successor");
+        CLUSTER.runCommand("operator", "retire", "operator-3", "--successor", "beta")
+                .requireSuccess();
         assertThat(beta.runCommand("operator", "leave", "beta").stderr()).contains("operator retire beta");
         assertThat(beta.runCommand("bond", "release", "beta").stderr()).contains("retirement of committees [3]");
         assertThat(beta.runCommand("operator", "retire", "beta").stderr()).contains("only the issuer");
-        assertRefused("unauthorized", "not the issuer's", "bond", "release", "operator-3", "--issuer-key", beta.directory().resolve("organizations/beta/signing.key"));
+        assertRefused(
+                "unauthorized",
+                "not the issuer's",
+                "bond",
+                "release",
+                "operator-3",
+                "--issuer-key",
+                beta.directory().resolve("organizations/beta/signing.key"));
 
         for (String expected : List.of("Replaced committee 3 by 4, 4-of-4", "beta can leave")) {
-            assertThat(CLUSTER.runCommand("operator", "retire", "beta", "--successor", "operator-3").requireSuccess().stdout()).startsWith(expected);
+            assertThat(CLUSTER.runCommand("operator", "retire", "beta", "--successor", "operator-3")
+                            .requireSuccess()
+                            .stdout())
+                    .startsWith(expected);
         }
         waitUntil("the operator has left", () -> {
             CommandResult result = beta.runCommand("operator", "leave", "beta");
@@ -204,9 +215,16 @@ class BondCommandTest {
             return result.exitCode() == ExitCode.OK;
         });
 
-        assertThat(beta.runCommand("account", "show", "--key-file", keyFile).stdout()).contains("has 1000000 available");
+        assertThat(beta.runCommand("account", "show", "--key-file", keyFile).stdout())
+                .contains("has 1000000 available");
         PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
-        beta.runCommand("account", "transfer", "--key-file=" + keyFile, "--to=" + recipient.toChecksummedHex(), "--amount=600").requireSuccess();
+        beta.runCommand(
+                        "account",
+                        "transfer",
+                        "--key-file=" + keyFile,
+                        "--to=" + recipient.toChecksummedHex(),
+                        "--amount=600")
+                .requireSuccess();
         assertThat(getBalance(recipient)).isEqualTo(600);
     }
 
@@ -214,9 +232,18 @@ class BondCommandTest {
     @Order(9)
     void guarantorExportsItsBondAndTheMinimum() throws Exception {
         NodeSpec node = CLUSTER.getDeployment().getNode("operator-2-0");
-        String expected = "signonce_operator_bond_amount %d.0".formatted(showBond("operator-2").get("amount").asLong());
+        String expected = "signonce_operator_bond_amount %d.0"
+                .formatted(showBond("operator-2").get("amount").asLong());
 
-        waitUntil("the node has polled the ledger", () -> NodeProbe.fetchPage(node, "/metrics").lines().toList().containsAll(List.of(expected, "signonce_operator_required_bond_amount 1000000.0", "signonce_operator_convicted 0.0")));
+        waitUntil(
+                "the node has polled the ledger",
+                () -> NodeProbe.fetchPage(node, "/metrics")
+                        .lines()
+                        .toList()
+                        .containsAll(List.of(
+                                expected,
+                                "signonce_operator_required_bond_amount 1000000.0",
+                                "signonce_operator_convicted 0.0")));
     }
 
     /** No batch is confirmed while partition 1 is paused. */

@@ -1,42 +1,38 @@
 package org.signonce.systemtests;
 
-import java.util.List;
-import org.signonce.client.Ledger;
-import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.OperatorRecord;
-import org.signonce.protocol.api.ledger.Outcome;
-import org.signonce.runtime.config.Json;
-import org.signonce.runtime.tls.CertificateAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.CommandResult.runCommand;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.client.Ledger;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.cluster.Deployment;
-import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
-import org.signonce.cluster.local.LocalCluster;
-import org.signonce.cluster.local.PortReservation;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SpendFeedCursor;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedPage;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.Json;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.tls.CertificateAuthority;
 
 /** The steps of the operator guide: an operator with its own keys joins a running network. */
 class JoinNetworkTest {
@@ -52,8 +48,8 @@ class JoinNetworkTest {
     void newOperatorVotesInANewCommitteeAndTheOldOneTakesNoNewLocks() throws Exception {
         Wallet oldWallet = CLUSTER.createFundedWallet(1_000);
         JoinedOperator acme = JoinedOperator.generateFiles(CLUSTER, "acme");
-acme.startNodes();
-Path operatorDirectory = acme.directory();
+        acme.startNodes();
+        Path operatorDirectory = acme.directory();
         Path publicFile = operatorDirectory.resolve("operator.json");
         assertThat(publicFile).content().doesNotContain("PRIVATE KEY");
         Object[] registerCommittee = {"committee", "register", 1, "--operators", "operator-0,acme", "--threshold", 2};
@@ -95,12 +91,20 @@ Path operatorDirectory = acme.directory();
         String certificate = CertificateAuthority.generate("other").getCertificatePem();
         Path file = CLUSTER.createDirectory("other").resolve("operator.json");
         for (String name : List.of("ledger", "acquirer", "watchtower-0", "operator-0")) {
-            var operator = new OperatorRecord(ClusterExtension.generateKey().getPublicKey(), name, certificate, List.of("127.0.0.1:7100"));
+            var operator = new OperatorRecord(
+                    ClusterExtension.generateKey().getPublicKey(), name, certificate, List.of("127.0.0.1:7100"));
             Json.write(file, operator);
             Ledger ledger = CLUSTER.getLedger();
 
-            assertThat(CLUSTER.runCommand("operator", "register", file)).returns(ExitCode.REFUSED, CommandResult::exitCode).asString().contains("already has an organization");
-            assertThat(ledger.submit(ledger.sign(new Operation.RegisterOperator(operator), CLUSTER.getDeployment().readIssuerKey())).outcome()).isEqualTo(Outcome.ALREADY_REGISTERED);
+            assertThat(CLUSTER.runCommand("operator", "register", file))
+                    .returns(ExitCode.REFUSED, CommandResult::exitCode)
+                    .asString()
+                    .contains("already has an organization");
+            assertThat(ledger.submit(ledger.sign(
+                                    new Operation.RegisterOperator(operator),
+                                    CLUSTER.getDeployment().readIssuerKey()))
+                            .outcome())
+                    .isEqualTo(Outcome.ALREADY_REGISTERED);
         }
     }
 

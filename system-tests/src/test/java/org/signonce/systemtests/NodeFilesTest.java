@@ -1,28 +1,28 @@
 package org.signonce.systemtests;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.HashMap;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.signonce.cluster.NodeSpec;
-import org.signonce.cluster.Topology;
-import org.signonce.cluster.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.CommandResult.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Topology;
+import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.Json;
 
 /** What {@code cluster generate} writes, and what {@code init} and {@code start} refuse. No node runs. */
@@ -143,13 +143,23 @@ class NodeFilesTest {
         runCommand("init", "--genesis", "--config", configFile).requireSuccess();
         Path backup = directory.resolve("backup.json");
         Path restored = directory.resolve("restored");
-        String passphrase = "--passphrase-file=" + Files.writeString(directory.resolve("passphrase"), "sixteen characters\n");
+        String passphrase =
+                "--passphrase-file=" + Files.writeString(directory.resolve("passphrase"), "sixteen characters\n");
 
         runCommand("keys", "backup", backup, passphrase, "--cluster", cluster).requireSuccess();
         assertThat(backup).content().doesNotContain("PRIVATE KEY");
         assertRefused(runCommand("keys", "backup", backup, passphrase, "--cluster", cluster), "never overwritten");
         assertRefused(runCommand("keys", "restore", backup, passphrase, "--cluster", cluster), "never overwritten");
-        assertRefused(runCommand("keys", "restore", backup, "--passphrase-file", directory.resolve("hosts"), "--cluster", restored), "passphrase is wrong");
+        assertRefused(
+                runCommand(
+                        "keys",
+                        "restore",
+                        backup,
+                        "--passphrase-file",
+                        directory.resolve("hosts"),
+                        "--cluster",
+                        restored),
+                "passphrase is wrong");
         runCommand("keys", "restore", backup, passphrase, "--cluster", restored).requireSuccess();
 
         assertThat(readFiles(restored)).isEqualTo(expectedFiles);
@@ -163,16 +173,23 @@ class NodeFilesTest {
         try (LocalCluster local = LocalCluster.create(directory.resolve("local"), topology)) {
             NodeSpec node = local.getDeployment().getNode("gateway-0-0");
             try (var _ = new ServerSocket(node.port() + portOffset, 1, InetAddress.getLoopbackAddress())) {
-                String output = Processes.runProcess(Path.of(".."), "bash", "-c", "SIGNONCE_SKIP_BUILD=1 SIGNONCE_JAVA_OPTS=-Xmx256m ./signonce start --config $0 2>&1 | cat; echo \"exit code $PIPESTATUS\"", local.getDeployment().getConfigFile(node));
+                String output = Processes.runProcess(
+                        Path.of(".."),
+                        "bash",
+                        "-c",
+                        "SIGNONCE_SKIP_BUILD=1 SIGNONCE_JAVA_OPTS=-Xmx256m ./signonce start --config $0 2>&1 | cat; echo \"exit code $PIPESTATUS\"",
+                        local.getDeployment().getConfigFile(node));
 
-assertThat(output).contains("cannot listen on 127.0.0.1:" + (node.port() + portOffset), "exit code 3");
+                assertThat(output).contains("cannot listen on 127.0.0.1:" + (node.port() + portOffset), "exit code 3");
             }
         }
     }
 
     @Test
     void totalLossTakesTheCurrentNodes() {
-        String[] arguments = {"init", "--after-total-loss", "--config=" + configFile, "--nodes=operator-0-9=127.0.0.1:7100"};
+        String[] arguments = {
+            "init", "--after-total-loss", "--config=" + configFile, "--nodes=operator-0-9=127.0.0.1:7100"
+        };
         assertRefused(runCommand((Object[]) arguments), "is not one of");
 
         arguments[3] = "--nodes=operator-0-0=127.0.0.1:7100,operator-0-9=127.0.0.1:7900";
@@ -184,7 +201,9 @@ assertThat(output).contains("cannot listen on 127.0.0.1:" + (node.port() + portO
         Map<Path, String> files = new HashMap<>();
         try (Stream<Path> paths = Files.walk(root)) {
             for (Path path : paths.filter(Files::isRegularFile).toList()) {
-                files.put(root.relativize(path), PosixFilePermissions.toString(Files.getPosixFilePermissions(path)) + Files.readString(path));
+                files.put(
+                        root.relativize(path),
+                        PosixFilePermissions.toString(Files.getPosixFilePermissions(path)) + Files.readString(path));
             }
         }
         return files;

@@ -1,5 +1,9 @@
 package org.signonce.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
+import static org.signonce.systemtests.ClusterExtension.waitUntil;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,15 +31,17 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.tls.CertificateAuthority;
 import org.signonce.runtime.tls.TlsIdentity;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.systemtests.ClusterExtension.waitUntil;
-import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
-import static org.signonce.systemtests.CommandResult.runCommand;
 
 /** An operator of a 2-of-3 committee changes its certificates, CA and machines under load, and is then needed for every quorum. */
 class OperatorLifeCycleTest {
     @RegisterExtension
-    static final ClusterExtension CLUSTER = new ClusterExtension(ClusterExtension.createSmallTopology().operators(2).committees(1).committeeSize(1).threshold(1).ledgerMirrors(false).build());
+    static final ClusterExtension CLUSTER = new ClusterExtension(ClusterExtension.createSmallTopology()
+            .operators(2)
+            .committees(1)
+            .committeeSize(1)
+            .threshold(1)
+            .ledgerMirrors(false)
+            .build());
 
     private JoinedOperator acme;
 
@@ -44,7 +50,10 @@ class OperatorLifeCycleTest {
         joinNetwork();
         Terminal terminal = CLUSTER.openTerminal(CLUSTER.createMerchant().getPublicKey());
         List<Wallet> wallets = new Shoppers(CLUSTER, 2, 100_000).listWallets();
-        assertThat(JoinNetworkTest.payUntilAccepted(wallets.getFirst(), terminal).spend().committeeId()).isEqualTo(1);
+        assertThat(JoinNetworkTest.payUntilAccepted(wallets.getFirst(), terminal)
+                        .spend()
+                        .committeeId())
+                .isEqualTo(1);
         PaymentLoad load = CLUSTER.closeAfterTest(new PaymentLoad(wallets, terminal));
 
         renewCertificates();
@@ -59,7 +68,8 @@ class OperatorLifeCycleTest {
         cluster.killNode(CLUSTER.getDeployment().getNode("operator-0-0"));
         Wallet wallet = CLUSTER.createFundedWallet(100_000);
         cluster.killNodes(CLUSTER.getDeployment().listNodes(Role.GATEWAY));
-        CLUSTER.runCommand("cluster", "restart", "gateway-0-0", "gateway-0-1", "gateway-0-2").requireSuccess();
+        CLUSTER.runCommand("cluster", "restart", "gateway-0-0", "gateway-0-1", "gateway-0-2")
+                .requireSuccess();
         JoinNetworkTest.payUntilAccepted(wallet, terminal);
 
         resetLostAuthority();
@@ -70,11 +80,16 @@ class OperatorLifeCycleTest {
     void nodeWithAnExpiredCertificateSaysSoAndBecomesReadyWithANewFile() throws Exception {
         Deployment deployment = CLUSTER.getDeployment();
         NodeSpec node = deployment.getNode("watchtower-0");
-        CertificateAuthority authority = deployment.getOrganization(node.organization()).readAuthority();
+        CertificateAuthority authority =
+                deployment.getOrganization(node.organization()).readAuthority();
         authority.issue(node.name(), Duration.ofDays(-1)).write(deployment.getTlsFile(node));
         CLUSTER.getCluster().restartNode(node);
 
-        waitUntil("the status names the cause", () -> CLUSTER.runCommand("cluster", "status").stdout().contains("watchtower-0 is not ready: this node's certificate has expired"));
+        waitUntil(
+                "the status names the cause",
+                () -> CLUSTER.runCommand("cluster", "status")
+                        .stdout()
+                        .contains("watchtower-0 is not ready: this node's certificate has expired"));
         authority.issue(node.name()).write(deployment.getTlsFile(node));
 
         waitUntil("the node is ready", () -> NodeProbe.isReady(node));
@@ -85,7 +100,8 @@ class OperatorLifeCycleTest {
         acme.startNodes();
         CLUSTER.runCommand("operator", "register", acme.getPublicFile()).requireSuccess();
         acme.postBond();
-        CLUSTER.runCommand("committee", "register", 1, "--operators=operator-0,operator-1,acme", "--threshold=2").requireSuccess();
+        CLUSTER.runCommand("committee", "register", 1, "--operators=operator-0,operator-1,acme", "--threshold=2")
+                .requireSuccess();
         CLUSTER.runCommand("committee", "retire", 0).requireSuccess();
     }
 
@@ -99,7 +115,8 @@ class OperatorLifeCycleTest {
         Instant expiry = Instant.parse(certificates.findValuesAsText("expiry").getFirst());
         assertThat(Duration.between(Instant.now(), expiry).toDays()).isEqualTo(89);
         assertThat(NodeProbe.fetchPage(Deployment.load(acme.directory()).getNode("acme-0"), "/metrics"))
-                .contains("signonce_certificate_expiry_timestamp_seconds{certificate=\"node\"} " + (double) expiry.getEpochSecond());
+                .contains("signonce_certificate_expiry_timestamp_seconds{certificate=\"node\"} "
+                        + (double) expiry.getEpochSecond());
     }
 
     private void replaceAuthority() throws Exception {
@@ -115,11 +132,22 @@ class OperatorLifeCycleTest {
         TlsIdentity node = readIdentity("acme-1");
         assertThat(callInternalMethod(node)).isInstanceOf(CallResult.Success.class);
         // A node has the voting key, which alone must not undo a revocation.
-        var announcement = OperatorAnnouncement.sign(CLUSTER.getNetwork().parameters().networkId(), 1_000, Json.read(acme.getPublicFile(), OperatorRecord.class), List.of(),
+        var announcement = OperatorAnnouncement.sign(
+                CLUSTER.getNetwork().parameters().networkId(),
+                1_000,
+                Json.read(acme.getPublicFile(), OperatorRecord.class),
+                List.of(),
                 Deployment.load(acme.directory()).getOrganization("acme").readSigningKey());
-        assertThat(callNode(node, CLUSTER.getNetwork().listLedgerNodes().getFirst(), AccessMethods.PUT_ANNOUNCEMENT, announcement)).asString().contains("UNAUTHENTICATED");
+        assertThat(callNode(
+                        node,
+                        CLUSTER.getNetwork().listLedgerNodes().getFirst(),
+                        AccessMethods.PUT_ANNOUNCEMENT,
+                        announcement))
+                .asString()
+                .contains("UNAUTHENTICATED");
 
-        assertThat(acme.runCommand("node", "replace", "all").requireSuccess().stdout()).contains("by acme-4, acme-5, acme-6, acme-7");
+        assertThat(acme.runCommand("node", "replace", "all").requireSuccess().stdout())
+                .contains("by acme-4, acme-5, acme-6, acme-7");
 
         assertThat(callInternalMethod(node)).asString().contains("UNAUTHENTICATED");
         acme.runCommand("node", "remove", "acme-1").requireSuccess();
@@ -133,7 +161,8 @@ class OperatorLifeCycleTest {
         Files.delete(acme.directory().resolve("organizations/acme/ca.pem"));
 
         acme.runCommand("certificate", "reset-ca", "--discard-current-ca").requireSuccess();
-        CLUSTER.runCommand("operator", "announce", acme.directory().resolve("announcement.txt")).requireSuccess();
+        CLUSTER.runCommand("operator", "announce", acme.directory().resolve("announcement.txt"))
+                .requireSuccess();
         acme.runCommand("cluster", "restart", "all").requireSuccess();
 
         assertThat(listCertificates().findValuesAsText("state")).hasSize(4).containsOnly("current");
@@ -142,7 +171,9 @@ class OperatorLifeCycleTest {
     }
 
     private JsonNode listCertificates() {
-        return acme.runCommand("certificate", "list", "--output", "json").requireSuccess().parseStdout();
+        return acme.runCommand("certificate", "list", "--output", "json")
+                .requireSuccess()
+                .parseStdout();
     }
 
     private TlsIdentity readIdentity(String nodeName) {
@@ -150,11 +181,19 @@ class OperatorLifeCycleTest {
     }
 
     private CallResult<String> callInternalMethod(TlsIdentity identity) throws IOException {
-        return callNode(identity, Deployment.load(acme.directory()).nodes().getFirst().toEndpoint(), CertificateService.GET_CERTIFICATE, Empty.INSTANCE);
+        return callNode(
+                identity,
+                Deployment.load(acme.directory()).nodes().getFirst().toEndpoint(),
+                CertificateService.GET_CERTIFICATE,
+                Empty.INSTANCE);
     }
 
-    private <Q, R> CallResult<R> callNode(TlsIdentity identity, Endpoint node, Method<Q, R> method, Q request) throws IOException {
-        try (ProductionEnvironment client = ProductionEnvironment.builder("client", Deployment.load(acme.directory()).readNetworkDirectory()).setIdentity(identity).build()) {
+    private <Q, R> CallResult<R> callNode(TlsIdentity identity, Endpoint node, Method<Q, R> method, Q request)
+            throws IOException {
+        try (ProductionEnvironment client = ProductionEnvironment.builder(
+                        "client", Deployment.load(acme.directory()).readNetworkDirectory())
+                .setIdentity(identity)
+                .build()) {
             return client.await(callback -> client.getNetwork().call(node, method, request, TAP_TIMEOUT, callback));
         }
     }

@@ -101,6 +101,7 @@ public final class AdminSession implements AutoCloseable {
     }
 
     private <Q, R> CompletableFuture<CallResult<R>> startCall(Endpoint node, Method<Q, R> method, Q request) {
-        return environment.submit(callback -> environment.getNetwork().call(node, method, request, CALL_TIMEOUT, callback));
+        return environment.submit(
+                callback -> environment.getNetwork().call(node, method, request, CALL_TIMEOUT, callback));
     }
 }

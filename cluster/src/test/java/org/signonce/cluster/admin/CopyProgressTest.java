@@ -1,11 +1,13 @@
 package org.signonce.cluster.admin;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.signonce.guarantor.control.admin.OperationKind;
 import org.signonce.guarantor.control.admin.OperationStatus;
 import org.signonce.protocol.KeyRange;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class CopyProgressTest {
     private final CopyProgress progress = new CopyProgress();
 
@@ -18,7 +20,9 @@ class CopyProgressTest {
     }
 
     private String describeCopy(long copiedLocks, long nowSeconds) {
-        var operation = new OperationStatus("1", OperationKind.MOVE, KeyRange.ALL, OperationStatus.State.RUNNING, "precopy", copiedLocks, 0);
-        return progress.describeOperation(operation, 1_000, Duration.ofSeconds(nowSeconds).toNanos());
+        var operation = new OperationStatus(
+                "1", OperationKind.MOVE, KeyRange.ALL, OperationStatus.State.RUNNING, "precopy", copiedLocks, 0);
+        return progress.describeOperation(
+                operation, 1_000, Duration.ofSeconds(nowSeconds).toNanos());
     }
 }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
-import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.tls.CertificateAuthority;

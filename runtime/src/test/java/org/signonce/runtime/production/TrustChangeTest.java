@@ -1,21 +1,22 @@
 package org.signonce.runtime.production;
 
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.OrganizationTrust;
-import org.signonce.runtime.tls.CertificateAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.runtime.production.TransportFixture.ADMIN;
 import static org.signonce.runtime.production.TransportFixture.ALPHA;
 import static org.signonce.runtime.production.TransportFixture.HOLD;
 import static org.signonce.runtime.production.TransportFixture.IDENTIFY;
 import static org.signonce.runtime.production.TransportFixture.TIMEOUT;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.OrganizationTrust;
+import org.signonce.runtime.tls.CertificateAuthority;
 
 /** Certificates, CAs and revocations change while connections are open. */
 class TrustChangeTest {
@@ -68,13 +69,16 @@ class TrustChangeTest {
 
         assertThat(fixture.call(newClient, IDENTIFY, "").getOrThrow()).isEqualTo("alpha/new");
         assertThat(fixture.call(oldClient, ADMIN, "")).isInstanceOf(CallResult.Failure.class);
-        assertThat(fixture.call(fixture.createEnvironment(null), IDENTIFY, "")).asString().contains("TLS handshake failed");
+        assertThat(fixture.call(fixture.createEnvironment(null), IDENTIFY, ""))
+                .asString()
+                .contains("TLS handshake failed");
     }
 
     @Test
     void shouldFinishAPendingCallAfterTheIdentityIsReplaced() {
         ProductionEnvironment client = fixture.createEnvironment(ALPHA.issue("before"));
-        CompletableFuture<CallResult<byte[]>> pending = client.submit(callback -> client.getNetwork().call(fixture.endpoint, HOLD, new byte[0], TIMEOUT, callback));
+        CompletableFuture<CallResult<byte[]>> pending = client.submit(
+                callback -> client.getNetwork().call(fixture.endpoint, HOLD, new byte[0], TIMEOUT, callback));
         assertThat(fixture.call(client, IDENTIFY, "").getOrThrow()).isEqualTo("alpha/before");
 
         client.runOnLoop(() -> client.getLocalIdentity().replaceIdentity(ALPHA.issue("after")));
@@ -89,7 +93,9 @@ class TrustChangeTest {
         CertificateAuthority renewed = ALPHA.renewCertificate();
         fixture.startServer(renewed.issue("server"), 0);
 
-        assertThat(fixture.call(fixture.createEnvironment(renewed.issue("a")), IDENTIFY, "").getOrThrow()).isEqualTo("alpha/a");
+        assertThat(fixture.call(fixture.createEnvironment(renewed.issue("a")), IDENTIFY, "")
+                        .getOrThrow())
+                .isEqualTo("alpha/a");
     }
 
     @Test
@@ -98,10 +104,14 @@ class TrustChangeTest {
         var leaf = new JcaX509CertificateHolder(ALPHA.issue("a").certificate());
 
         assertThat(AuthorityKeyIdentifier.fromExtensions(leaf.getExtensions()).getKeyIdentifierOctets())
-                .isEqualTo(SubjectKeyIdentifier.fromExtensions(authority.getExtensions()).getKeyIdentifier());
+                .isEqualTo(SubjectKeyIdentifier.fromExtensions(authority.getExtensions())
+                        .getKeyIdentifier());
     }
 
-    private static void setTrust(ProductionEnvironment environment, long serial, String caCertificates, String... revokedNames) {
-        environment.runOnLoop(() -> environment.getNetwork().trustOrganization(new OrganizationTrust("alpha", serial, caCertificates, Set.of(revokedNames))));
+    private static void setTrust(
+            ProductionEnvironment environment, long serial, String caCertificates, String... revokedNames) {
+        environment.runOnLoop(() -> environment
+                .getNetwork()
+                .trustOrganization(new OrganizationTrust("alpha", serial, caCertificates, Set.of(revokedNames))));
     }
 }
