@@ -7,7 +7,8 @@ import org.signonce.protocol.codec.Codec;
 
 /**
  * A dense, unique number of a lock: {@code creationHeight << 32 | position}, where the position is that of its leaf in the
- * batch's lock tree. A guarantor keeps one bit at this number for a closed lock.
+ * batch's lock tree. A certified lock has a second number, which is known before that tree. A guarantor
+ * keeps one bit at this number for a closed lock.
  */
 public final class LockNumber {
     /** Stands for an unknown number, or one that does not fit. Such a lock is never closed. */
@@ -19,10 +20,19 @@ public final class LockNumber {
     public static final Codec<List<Long>> LIST_CODEC = new Codec<Long>(ByteWriter::writeVarint, ByteReader::readVarint)
             .toListCodec("lock number count", MAX_PER_LOCK);
 
+    /** Leaves have the positions below this one, and certified locks the others. */
+    private static final long FIRST_CERTIFIED_POSITION = 1L << 31;
+
     private LockNumber() {}
 
     public static long of(long creationHeight, long position) {
-        return creationHeight >>> 31 == 0 && position >>> 32 == 0 ? creationHeight << 32 | position : NONE;
+        return creationHeight >>> 31 == 0 && position >>> 31 == 0 ? creationHeight << 32 | position : NONE;
+    }
+
+    /** @param index unique among the certified locks of the batch, in all partitions */
+    public static long ofCertified(long creationHeight, long index) {
+        long number = of(creationHeight, index);
+        return number == NONE ? NONE : number | FIRST_CERTIFIED_POSITION;
     }
 
     public static long getCreationHeight(long lockNumber) {

@@ -4,7 +4,12 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerklePath;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.Signature;
+import org.signonce.protocol.crypto.SigningKey;
 
 /** Shows that the ledger has created a lock. */
 public sealed interface LockProof extends Encodable {
@@ -19,10 +24,49 @@ public sealed interface LockProof extends Encodable {
 
     static LockProof readFrom(ByteReader reader) {
         int tag = reader.readByte();
-        if (tag != BatchInclusion.TAG) {
-            throw new DecodeException("lock proof tag must be 1, got " + tag);
+        return switch (tag) {
+            case BatchInclusion.TAG -> new BatchInclusion(MerklePath.readFrom(reader), SignedHeader.readFrom(reader));
+            case LedgerSignature.TAG -> LedgerSignature.readFields(reader);
+            default -> throw new DecodeException("lock proof tag must be 1 or 2, got " + tag);
+        };
+    }
+
+    /** The ledger's signature of a lock's ID and number. It exists for a confirmed lock, and at once for a certified one. */
+    record LedgerSignature(long lockNumber, Signature signature) implements LockProof {
+        private static final int TAG = 2;
+        private static final Domain DOMAIN = new Domain("lock/proof");
+
+        public static LedgerSignature sign(NetworkId networkId, Hash lockId, long lockNumber, SigningKey ledgerKey) {
+            return new LedgerSignature(lockNumber, ledgerKey.sign(computeDigest(networkId, lockId, lockNumber)));
         }
-        return new BatchInclusion(MerklePath.readFrom(reader), SignedHeader.readFrom(reader));
+
+        static Hash computeDigest(NetworkId networkId, Hash lockId, long lockNumber) {
+            Encodable body = writer -> writer.write(lockId).writeVarint(lockNumber);
+            return networkId.hash(DOMAIN, body);
+        }
+
+        static LedgerSignature readFields(ByteReader reader) {
+            return new LedgerSignature(reader.readVarint(), Signature.readFrom(reader));
+        }
+
+        void writeFields(ByteWriter writer) {
+            writer.writeVarint(lockNumber).write(signature);
+        }
+
+        @Override
+        public long getCreationHeight() {
+            return LockNumber.getCreationHeight(lockNumber);
+        }
+
+        @Override
+        public long getLockNumber() {
+            return lockNumber;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writeFields(writer.writeByte(TAG));
+        }
     }
 
     /** The Merkle path from a lock's ID to the lock root of a confirmed batch. */

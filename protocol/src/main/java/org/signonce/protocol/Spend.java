@@ -82,6 +82,10 @@ public final class Spend implements Encodable {
         return total;
     }
 
+    NetworkId getNetworkId() {
+        return networkId;
+    }
+
     public Hash id() {
         return id;
     }

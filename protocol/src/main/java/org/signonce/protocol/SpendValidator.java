@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerklePath;
@@ -25,18 +26,81 @@ public final class SpendValidator {
     private final AtomicReferenceArray<@Nullable SignedHeader> verifiedHeaders =
             new AtomicReferenceArray<>(HEADER_CACHE_SIZE);
 
+    private final VerifiedProofCache verifiedProofs = new VerifiedProofCache();
+
+    /** A signed proof of payment {@code paymentIndex}, which is signature {@code batchIndex} of a batch. */
+    private record PendingProof(
+            int paymentIndex, int batchIndex, @Nullable Hash cacheKey) {}
+
     public SpendValidator(NetworkParameters parameters) {
         this.parameters = parameters;
     }
 
-    /** Checks the locks, lock proofs and owner's signature of each payment. */
+    /** Checks the locks, lock proofs and owner's signature of each payment, and remembers the valid proofs. */
     public @Nullable RefusalCode[] validatePayments(List<Payment> payments) {
+        return validateBatch(payments, _ -> true, verifiedProofs);
+    }
+
+    /** The same for a caller that knows which locks it has seen proven. Only a payment that {@code needsProofs} has them checked. */
+    public @Nullable RefusalCode[] validatePayments(List<Payment> payments, Predicate<Payment> needsProofs) {
+        return validateBatch(payments, needsProofs, null);
+    }
+
+    private @Nullable RefusalCode[] validateBatch(
+            List<Payment> payments, Predicate<Payment> needsProofs, @Nullable VerifiedProofCache cache) {
         @Nullable RefusalCode[] refusals = new RefusalCode[payments.size()];
+
         for (int index = 0; index < refusals.length; index++) {
-            refusals[index] = Validation.toRefusalCode(checkLocks(payments.get(index)));
+            Payment payment = payments.get(index);
+            refusals[index] = Validation.toRefusalCode(checkLocks(
+                    payment, needsProofs.test(payment) ? LockProof.BatchInclusion.class::isInstance : _ -> false));
         }
-        checkOwnerSignatures(payments.stream().map(Payment::signedSpend).toList(), refusals);
+        SignatureBatch batch = new SignatureBatch();
+        List<PendingProof> proofs = new ArrayList<>();
+        for (int index = 0; index < refusals.length; index++) {
+            if (refusals[index] == null && needsProofs.test(payments.get(index))) {
+                addSignedProofs(batch, payments.get(index), index, cache, proofs);
+            }
+        }
+        boolean[] valid = verifyWithOwnerSignatures(
+                batch, payments.stream().map(Payment::signedSpend).toList(), refusals);
+        for (PendingProof proof : proofs) {
+            if (!valid[proof.batchIndex()]) {
+                refusals[proof.paymentIndex()] = RefusalCode.INVALID_LOCK_PROOF;
+            } else if (proof.cacheKey() != null) {
+                verifiedProofs.addKey(proof.cacheKey());
+            }
+        }
         return refusals;
+    }
+
+    /** Adds the signed proofs of {@code payment} that {@code cache} lacks to {@code batch} and to {@code output}. */
+    private void addSignedProofs(
+            SignatureBatch batch,
+            Payment payment,
+            int paymentIndex,
+            @Nullable VerifiedProofCache cache,
+            List<PendingProof> output) {
+        for (int index = 0; index < payment.locks().size(); index++) {
+            if (payment.locks().get(index).proof() instanceof LockProof.LedgerSignature proof) {
+                Hash lockId = payment.spend().inputs().get(index).lockId();
+                Hash cacheKey = null;
+                if (cache != null) {
+                    cacheKey = VerifiedProofCache.computeKey(parameters.networkId(), lockId, proof);
+                    if (cache.containsKey(cacheKey)) {
+                        continue;
+                    }
+                }
+                output.add(new PendingProof(
+                        paymentIndex,
+                        batch.add(parameters.ledgerKey(), computeDigest(lockId, proof), proof.signature()),
+                        cacheKey));
+            }
+        }
+    }
+
+    private Hash computeDigest(Hash lockId, LockProof.LedgerSignature proof) {
+        return LockProof.LedgerSignature.computeDigest(parameters.networkId(), lockId, proof.lockNumber());
     }
 
     public Validation validatePayment(Payment payment) {
@@ -88,7 +152,13 @@ public final class SpendValidator {
 
     /** Verifies the owner's signature of each spend whose entry in {@code refusals} is null, and records failures. */
     public static void checkOwnerSignatures(List<SignedSpend> spends, @Nullable RefusalCode[] refusals) {
-        SignatureBatch batch = new SignatureBatch();
+        verifyWithOwnerSignatures(new SignatureBatch(), spends, refusals);
+    }
+
+    /** Runs {@link #checkOwnerSignatures} as a part of {@code batch}, and returns all of its results. */
+    private static boolean[] verifyWithOwnerSignatures(
+            SignatureBatch batch, List<SignedSpend> spends, @Nullable RefusalCode[] refusals) {
+        int firstIndex = batch.size();
         List<SignedSpend> batched = new ArrayList<>(refusals.length);
         for (int index = 0; index < refusals.length; index++) {
             if (refusals[index] == null) {
@@ -96,13 +166,18 @@ public final class SpendValidator {
                 batched.add(spends.get(index));
             }
         }
-        boolean[] valid = batch.verify((hint, index) -> batched.get(index).setHint(hint));
-        int batchIndex = 0;
+        boolean[] valid = batch.verify((hint, index) -> {
+            if (index >= firstIndex) {
+                batched.get(index - firstIndex).setHint(hint);
+            }
+        });
+        int batchIndex = firstIndex;
         for (int index = 0; index < refusals.length; index++) {
             if (refusals[index] == null && !valid[batchIndex++]) {
                 refusals[index] = RefusalCode.INVALID_SIGNATURE;
             }
         }
+        return valid;
     }
 
     private static void addOwnerSignature(SignatureBatch batch, SignedSpend signedSpend) {
@@ -111,6 +186,10 @@ public final class SpendValidator {
 
     /** Checks every input of {@code payment} against its lock and proof, but not the owner's signature. */
     public Validation checkLocks(Payment payment) {
+        return checkLocks(payment, _ -> true);
+    }
+
+    private Validation checkLocks(Payment payment, Predicate<LockProof> isVerifiedHere) {
         Spend spend = payment.spend();
         for (int index = 0; index < spend.inputs().size(); index++) {
             Input input = spend.inputs().get(index);
@@ -118,7 +197,7 @@ public final class SpendValidator {
             if (checkLock(spend, input, provenLock.lock()) instanceof Validation.Refused refused) {
                 return refused;
             }
-            if (!verifyLockProof(input.lockId(), provenLock.proof())) {
+            if (isVerifiedHere.test(provenLock.proof()) && !verifyLockProof(input.lockId(), provenLock.proof())) {
                 return Validation.ofRefusal(RefusalCode.INVALID_LOCK_PROOF);
             }
         }
@@ -149,6 +228,8 @@ public final class SpendValidator {
                         && path.computeRoot(parameters.networkId(), lockId)
                                 .equals(header.header().lockRoot())
                         && verifyHeader(header);
+            case LockProof.LedgerSignature signed ->
+                parameters.ledgerKey().verify(computeDigest(lockId, signed), signed.signature());
         };
     }
 

@@ -64,6 +64,12 @@ public final class TestNetwork {
                 new LockProof.BatchInclusion(tree.getPath(1), SignedHeader.sign(networkId, header, status, ledgerKey)));
     }
 
+    /** Returns {@code lock} with a signed proof. */
+    public ProvenLock signProof(Lock lock, long lockNumber) {
+        return new ProvenLock(
+                lock, LockProof.LedgerSignature.sign(networkId, lock.computeId(networkId), lockNumber, ledgerKey));
+    }
+
     /** Creates a payment with a fresh payment ID to the issuer's account. */
     public Payment createPayment(SigningKey owner, ProvenLock lock, long offset, long amount) {
         Spend spend = new Spend(

@@ -47,6 +47,9 @@ class TestVectorsTest {
         put("spend_id", payment.id());
         put("signed_spend", payment.signedSpend());
         put("payment", payment);
+        ProvenLock signed = network.signProof(lock.lock(), LockNumber.ofCertified(1, 5));
+        put("signed_lock_proof", signed.proof());
+        put("compact_payment", new Payment(payment.signedSpend(), List.of(signed)));
         putCertificates(payment, network.createPayment(owner, lock, 700, 100));
 
         String text = actual.entrySet().stream().map(entry -> entry + "\n").reduce("", String::concat);

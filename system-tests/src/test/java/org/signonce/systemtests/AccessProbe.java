@@ -39,6 +39,7 @@ import org.signonce.protocol.api.guarantor.OffsetRequest;
 import org.signonce.protocol.api.guarantor.RecordQuery;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.MovementQuery;
@@ -188,6 +189,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_OWNER_LOCKS, new OwnerLocksRequest(0, account, null));
         callMethod(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, new ReversalKeyQuery(account, null, 10));
         callMethod(LedgerMethods.GET_ACQUIRER, account);
+        callMethod(LedgerMethods.WATCH_FUNDS, new FundsQuery(0, account, List.of(), 0, 0));
         callMethod(LedgerMethods.GET_BOND, account);
         callMethod(LedgerMethods.GET_BOND_DETAILS, account);
         callMethod(
@@ -206,6 +208,7 @@ final class AccessProbe implements AutoCloseable {
         Hash lockId = received.spend().inputs().getFirst().lockId();
         var references = List.of(new LockReference(partitionKey, lockId.word0(), lockId.word1()));
         callMethod(LedgerMethods.GET_LOCK, lockId);
+        callMethod(LedgerMethods.PROVE_LOCKS, List.of(lockId));
         callMethod(LedgerMethods.GET_SPENT_RANGES, references);
         callMethod(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, references);
         callMethod(GuarantorMethods.GET_OFFSETS, new OffsetRequest(partitionKey, List.of(lockId)));

@@ -14,9 +14,7 @@ import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
-import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.runtime.Cancellable;
@@ -117,7 +115,8 @@ final class ValidationQueue {
     }
 
     private List<Result> validateRequests(List<Request> requests, List<Payment> payments) {
-        @Nullable RefusalCode[] refusals = validatePayments(payments);
+        // A payment without proofs is queued only if its locks are known to exist.
+        @Nullable RefusalCode[] refusals = validator.validatePayments(payments, VoteRequest::hasProofs);
         List<Result> results = new ArrayList<>();
         int start = 0;
         for (Request request : requests) {
@@ -130,29 +129,6 @@ final class ValidationQueue {
             start = end;
         }
         return results;
-    }
-
-    /** Applies the shared rules. A payment without proofs is queued only if its locks are known to exist. */
-    private @Nullable RefusalCode[] validatePayments(List<Payment> payments) {
-        @Nullable RefusalCode[] refusals = new RefusalCode[payments.size()];
-        for (int index = 0; index < refusals.length; index++) {
-            Payment payment = payments.get(index);
-            refusals[index] = Validation.toRefusalCode(
-                    VoteRequest.hasProofs(payment) ? validator.checkLocks(payment) : checkKnownLocks(payment));
-        }
-        SpendValidator.checkOwnerSignatures(
-                payments.stream().map(Payment::signedSpend).toList(), refusals);
-        return refusals;
-    }
-
-    private Validation checkKnownLocks(Payment payment) {
-        Spend spend = payment.spend();
-        Validation validation = Validation.VALID;
-        for (int index = 0; index < spend.inputs().size() && validation instanceof Validation.Valid; index++) {
-            validation = validator.checkLock(
-                    spend, spend.inputs().get(index), payment.locks().get(index).lock());
-        }
-        return validation;
     }
 
     private Request takeNextRequest() {

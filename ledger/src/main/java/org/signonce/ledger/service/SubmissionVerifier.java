@@ -138,6 +138,8 @@ final class SubmissionVerifier {
                     Operation.Transfer _,
                     Operation.FundLocks _,
                     Operation.Reclaim _,
+                    Operation.CollectReturns _,
+                    Operation.MoveReturns _,
                     Operation.Reverse _,
                     Operation.Refund _,
                     Operation.PostBond _,

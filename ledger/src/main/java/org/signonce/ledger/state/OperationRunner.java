@@ -69,6 +69,7 @@ final class OperationRunner {
                 runOnce(signed, /* recordsRefusal= */ true, () -> fundLocks(signed, funding));
             case Operation.PostBond posting ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
+            case Operation.CollectReturns _, Operation.MoveReturns _ -> batch.decide(Outcome.INVALID_TERMS);
             case Operation.Refund refund -> runRefund(signed, refund, 0);
             case Operation.RegisterReversalKey registration ->
                 runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.bindAccount(signer, registration));

@@ -2,6 +2,7 @@ package org.signonce.protocol.access;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -11,11 +12,13 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.access.AccessRule.Audience;
 import org.signonce.protocol.access.AccessRule.Kind;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
@@ -93,6 +96,12 @@ public final class AccessTable {
                             List.of(LOCK_OWNER, ACQUIRER, AUDITOR),
                             AccessTable::filterLock),
                     restrictToHolder(LedgerMethods.GET_OWNER_LOCKS, OwnerLocksRequest::owner),
+                    restrictToHolder(LedgerMethods.WATCH_FUNDS, FundsQuery::owner),
+                    new AccessRule<>(
+                            LedgerMethods.PROVE_LOCKS,
+                            Kind.PRIVATE,
+                            List.of(LOCK_OWNER, ACQUIRER, AUDITOR),
+                            AccessTable::filterProofs),
                     define(LedgerMethods.GET_LOCK_IDS, Kind.PRIVATE, AUDITOR),
                     restrict(LedgerMethods.GET_SPEND_STATUSES, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),
                     restrict(LedgerMethods.FIND_CONFLICTS, List.of(WATCHTOWER, AUDITOR)),
@@ -174,6 +183,15 @@ public final class AccessTable {
         Set<Integer> committeeIds =
                 principal.listCommittees().stream().map(Committee::id).collect(Collectors.toSet());
         return locks.stream().allMatch(lock -> committeeIds.contains(PartitionKey.getCommitteeId(lock.partitionKey())));
+    }
+
+    private static List<Optional<ProvenLock>> filterProofs(Principal principal, List<Optional<ProvenLock>> locks) {
+        return principal.isAuditor() || principal.isAcquirer()
+                ? locks
+                : locks.stream()
+                        .map(found -> found.filter(
+                                proven -> principal.holdsKey(proven.lock().owner())))
+                        .toList();
     }
 
     /** An acquirer needs the lock and its proof, which every tap carries. It must not learn how much is spent. */

@@ -82,6 +82,13 @@ public final class ByteReader {
         }
     }
 
+    /** Returns the next byte without consuming it. */
+    public int peekByte() {
+        int value = readByte();
+        position--;
+        return value;
+    }
+
     public boolean readBoolean() {
         int value = readByte();
         if (value > 1) {

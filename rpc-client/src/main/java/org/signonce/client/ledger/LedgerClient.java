@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -23,6 +25,8 @@ import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.EarlyReversalPage;
 import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -218,6 +222,28 @@ public final class LedgerClient {
     /** Returns the locks of {@code owner} in one committee that are neither fully spent nor reclaimed. */
     public void getLocks(int committeeId, PublicKey owner, Consumer<CallResult<List<LockStatus>>> callback) {
         collectLocks(new OwnerLocksRequest(committeeId, owner, null), new LinkedHashMap<>(), callback);
+    }
+
+    /** See {@link LedgerMethods#WATCH_FUNDS}. The caller verifies the proofs. */
+    public void watchFunds(FundsQuery query, Consumer<CallResult<Funds>> callback) {
+        caller.poll(
+                routing.getLockPartition(query.committeeId(), query.owner()),
+                LedgerMethods.WATCH_FUNDS,
+                query,
+                Duration.ofMillis(query.waitMillis()),
+                callback);
+    }
+
+    /** See {@link LedgerMethods#PROVE_LOCKS}. Takes any number of locks of one partition. The caller verifies the proofs. */
+    public void proveLocks(
+            int partition, List<Hash> lockIds, Consumer<CallResult<List<Optional<ProvenLock>>>> callback) {
+        new PartitionedCall<Hash, Optional<ProvenLock>>(
+                        lockIds,
+                        _ -> 1,
+                        LedgerMethods.MAX_LOCK_REFERENCES,
+                        (_, chunk, onAnswered) -> caller.call(partition, LedgerMethods.PROVE_LOCKS, chunk, onAnswered),
+                        callback)
+                .start(environment, _ -> partition);
     }
 
     /** Fails with {@code NOT_FOUND} until the batch is confirmed. */

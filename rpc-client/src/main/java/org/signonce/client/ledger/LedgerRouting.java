@@ -41,6 +41,8 @@ public record LedgerRouting(NetworkDirectory directory) {
             case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _ ->
                 getAccountPartition(signed.signer());
             case Operation.Reclaim reclaim -> getLockPartition(reclaim.committeeId(), signed.signer());
+            case Operation.CollectReturns collection -> getLockPartition(collection.committeeId(), signed.signer());
+            case Operation.MoveReturns move -> getLockPartition(move.committeeId(), signed.signer());
             case Operation.Reverse reverse -> getSpendPartition(reverse.spend());
             case Operation.Refund refund -> getSpendPartition(refund.spend());
             case Operation.ReleaseBond _,

@@ -43,9 +43,16 @@ final class PrimaryCaller {
     }
 
     <Q, R> void call(int partition, Method<Q, R> method, Q request, Consumer<CallResult<R>> callback) {
+        poll(partition, method, request, Duration.ZERO, callback);
+    }
+
+    /** Like {@link #call}, for a request that the ledger may hold for {@code waitDuration}. */
+    <Q, R> void poll(
+            int partition, Method<Q, R> method, Q request, Duration waitDuration, Consumer<CallResult<R>> callback) {
         attemptCall(
                 routing.getPrimary(partition),
                 EncodedRequest.of(method, request),
+                ATTEMPT_TIMEOUT.plus(waitDuration),
                 environment.getMonotonicMillis() + retryTimeout.toMillis(),
                 new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1), environment.getRandom()),
                 callback);
@@ -54,15 +61,17 @@ final class PrimaryCaller {
     private <R> void attemptCall(
             Endpoint endpoint,
             EncodedRequest<R> request,
+            Duration timeout,
             long deadlineMillis,
             Backoff backoff,
             Consumer<CallResult<R>> callback) {
-        signer.sendQuery(endpoint, request, List.of(), ATTEMPT_TIMEOUT, result -> {
+        signer.sendQuery(endpoint, request, List.of(), timeout, result -> {
             if (result instanceof CallResult.Failure<R> failure
                     && failure.code().isRetryable()
                     && environment.getMonotonicMillis() < deadlineMillis) {
                 environment.schedule(
-                        backoff.nextDelay(), () -> attemptCall(endpoint, request, deadlineMillis, backoff, callback));
+                        backoff.nextDelay(),
+                        () -> attemptCall(endpoint, request, timeout, deadlineMillis, backoff, callback));
             } else {
                 callback.accept(result);
             }

@@ -2,10 +2,12 @@ package org.signonce.protocol.api.ledger;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.LockNumber;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -79,6 +81,20 @@ public final class LedgerMethods {
 
     public static final Method<OwnerLocksRequest, OwnerLocksPage> GET_OWNER_LOCKS =
             define(316, "get_owner_locks", Codec.of(OwnerLocksRequest::readFrom), Codec.of(OwnerLocksPage::readFrom));
+
+    /** A long poll that ends when the owner has a provable lock that the query does not name, or another returned total. */
+    public static final Method<FundsQuery, Funds> WATCH_FUNDS =
+            define(346, "watch_funds", Codec.of(FundsQuery::readFrom), Codec.of(Funds::readFrom));
+
+    /** Takes lock IDs, and returns each live or closed lock that is confirmed or certified with its signed proof. */
+    public static final Method<List<Hash>, List<Optional<ProvenLock>>> PROVE_LOCKS = define(
+            347,
+            "prove_locks",
+            Hash.CODEC.toListCodec("lock count", MAX_LOCK_REFERENCES),
+            new Codec<Optional<ProvenLock>>(
+                            (writer, lock) -> writer.writeOptional(lock.orElse(null)),
+                            reader -> Optional.ofNullable(reader.readOptional(ProvenLock::readFrom)))
+                    .toListCodec("lock count", MAX_LOCK_REFERENCES));
 
     /** The cursor is the page index. */
     public static final Method<PageRequest, LockIdPage> GET_LOCK_IDS =

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -24,6 +25,9 @@ public sealed interface Operation extends Encodable {
             case Reclaim.TAG -> new Reclaim(Committee.readId(reader), Hash.readFrom(reader));
             case Reverse.TAG -> new Reverse(Spend.readFrom(reader));
             case Refund.TAG -> new Refund(Spend.readFrom(reader), reader.readVarint());
+            case CollectReturns.TAG -> new CollectReturns(Committee.readId(reader), Hash.readFrom(reader));
+            case MoveReturns.TAG ->
+                new MoveReturns(Committee.readId(reader), Payee.readFrom(reader), reader.readVarint());
             case PostBond.TAG -> new PostBond(PublicKey.readFrom(reader), reader.readVarint());
             case ReleaseBond.TAG -> new ReleaseBond(PublicKey.readFrom(reader));
             case RegisterReversalKey.TAG -> new RegisterReversalKey(PublicKey.readFrom(reader));
@@ -134,6 +138,43 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(spend).writeVarint(amount);
+        }
+    }
+
+    /**
+     * Opens the signer's return balance for a committee, for ever. It receives the voided, reversed, refunded and released
+     * coins of that committee's locks, which would otherwise go to the account.
+     *
+     * @param lockId any live or closed lock of the signer in the committee
+     */
+    record CollectReturns(int committeeId, Hash lockId) implements Operation {
+        private static final int TAG = 18;
+
+        public CollectReturns {
+            Arguments.requireInRange("committeeId", committeeId, 0, Committee.MAX_ID);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(committeeId).write(lockId);
+        }
+    }
+
+    /**
+     * Debits the signer's return balance for {@code committeeId}. The {@code payee} is the signer's account, or its new lock
+     * in any open committee, which has a proof at once. {@link SignedOperation#getFundedLocks} returns that lock.
+     */
+    record MoveReturns(int committeeId, Payee payee, long amount) implements Operation {
+        private static final int TAG = 19;
+
+        public MoveReturns {
+            Arguments.requireInRange("committeeId", committeeId, 0, Committee.MAX_ID);
+            Arguments.requirePositive("amount", amount);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(committeeId).write(payee).writeVarint(amount);
         }
     }
 

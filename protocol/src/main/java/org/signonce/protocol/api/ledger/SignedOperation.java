@@ -3,6 +3,8 @@ package org.signonce.protocol.api.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -60,6 +62,9 @@ public record SignedOperation(PublicKey signer, long nonce, Operation operation,
                         networkId.hash(FUNDING_DOMAIN, body.reset().write(id).writeVarint(locks.size()));
                 locks.add(new Lock(order.terms(), order.amount(), fundingId));
             }
+        }
+        if (operation instanceof Operation.MoveReturns move && move.payee() instanceof Payee.NewLock(LockTerms terms)) {
+            locks.add(new Lock(terms, move.amount(), id));
         }
         return locks;
     }
