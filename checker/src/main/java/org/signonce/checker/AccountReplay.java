@@ -17,6 +17,8 @@ final class AccountReplay {
         REFUND_PAYMENT,
         REFUND_DEBT,
         FUNDED_REFUND,
+        /** A refund that the owner already has, and that the reserve of its payment must cover. */
+        ADVANCED_REFUND,
         /** Payments that other entries settled, and that must arrive as reserved credits in the same batch. */
         EXPECTED_RESERVE
     }
@@ -30,7 +32,7 @@ final class AccountReplay {
 
     /** The credit entries of a batch have no order among themselves, so a funded refund follows the one that funds it. */
     private static final Comparator<Movement> ORDER = Comparator.comparingLong(Movement::height)
-            .thenComparing(movement -> movement.kind() == Kind.FUNDED_REFUND)
+            .thenComparing(movement -> movement.kind() == Kind.FUNDED_REFUND || movement.kind() == Kind.ADVANCED_REFUND)
             .thenComparingLong(Movement::order);
 
     private final CheckContext context;
@@ -103,13 +105,28 @@ final class AccountReplay {
             }
             case REFUND_DEBT -> dueDebt += height < lastHeight ? amount : 0;
             case FUNDED_REFUND -> {
-                long reserve = reservesByReleaseHeight.getOrDefault(movement.releaseHeight(), 0L);
-                changeReserve(movement.releaseHeight(), -Math.min(amount, reserve));
+                debitReserve(movement);
                 changeFundedAmount(movement.spendId(), amount);
                 fundedHeight = height;
             }
+            case ADVANCED_REFUND -> {
+                balance -= amount;
+                if (debitReserve(movement) < amount) {
+                    addViolation(
+                            Check.REFUND_UNFUNDED,
+                            height,
+                            "has no reserve for the refund of spend " + movement.spendId());
+                }
+            }
             case EXPECTED_RESERVE -> missingReservesByHeight.merge(height, amount, Long::sum);
         }
+    }
+
+    /** Returns the part of {@code refund} that its reserve has paid. */
+    private long debitReserve(Movement refund) {
+        long amount = Math.min(refund.amount(), reservesByReleaseHeight.getOrDefault(refund.releaseHeight(), 0L));
+        changeReserve(refund.releaseHeight(), -amount);
+        return amount;
     }
 
     private void checkBalance(Movement movement) {

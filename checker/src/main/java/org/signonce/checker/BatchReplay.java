@@ -2,6 +2,9 @@ package org.signonce.checker;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.wire.BatchFields.Summary;
 import org.signonce.checker.wire.BatchFields.Totals;
@@ -31,9 +34,14 @@ import org.signonce.checker.wire.LedgerEntry.PartialPayment;
 import org.signonce.checker.wire.LedgerEntry.Policy;
 import org.signonce.checker.wire.LedgerEntry.Reclaim;
 import org.signonce.checker.wire.LedgerEntry.Refund;
+import org.signonce.checker.wire.LedgerEntry.RefundAdvance;
+import org.signonce.checker.wire.LedgerEntry.RefundDebit;
 import org.signonce.checker.wire.LedgerEntry.RefundPayment;
 import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.Release;
 import org.signonce.checker.wire.LedgerEntry.ReservedCredit;
+import org.signonce.checker.wire.LedgerEntry.ReturnsCollection;
+import org.signonce.checker.wire.LedgerEntry.ReturnsMove;
 import org.signonce.checker.wire.LedgerEntry.Reversal;
 import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
@@ -56,12 +64,15 @@ final class BatchReplay {
     private static final long BOND_KIND = 4;
     private static final long REFUND_KIND = 5;
     private static final long CLAIM_KIND = 6;
+    private static final long ADVANCE_KIND = 7;
 
     private final DomainHasher hasher;
     private final DomainHasher operationsHasher;
     private final DomainHasher creditsHasher;
     private final MerkleAccumulator lockTree;
     private final boolean hasRulesVersion2;
+    private final Predicate<ReturnsCollection> isEarlierCollection;
+    private final Set<ReturnsCollection> collections = new HashSet<>();
     /** The newest spend entry, which its partial payments directly follow. */
     private @Nullable Settlement lastSettlement;
 
@@ -71,7 +82,12 @@ final class BatchReplay {
     private long bonds;
     private long creditImbalance;
 
-    BatchReplay(Bytes32 networkId, Totals previous, boolean hasRulesVersion2) {
+    BatchReplay(
+            Bytes32 networkId,
+            Totals previous,
+            boolean hasRulesVersion2,
+            Predicate<ReturnsCollection> isEarlierCollection) {
+        this.isEarlierCollection = isEarlierCollection;
         this.hasRulesVersion2 = hasRulesVersion2;
         hasher = new DomainHasher(networkId);
         operationsHasher = new DomainHasher(networkId);
@@ -136,7 +152,17 @@ final class BatchReplay {
             case ClaimPayment payment -> bonds -= sendCredit(ACCOUNT_KIND, payment.payee(), payment.amount());
             case BondRelease release -> bonds -= sendCredit(ACCOUNT_KIND, release.operator(), release.amount());
             case AccountCredit credit -> accounts += receiveCredit(ACCOUNT_KIND, credit.account(), credit.amount());
-            case LockCredit(var lock) -> {
+            case ReturnsCollection collection -> collections.add(collection);
+            case Release release -> returnCoins(release.owner(), release.committeeId(), release.sumAmount());
+            case ReturnsMove(var operationId, var _, var owner, var lockId, long amount) ->
+                accounts -= lockId == null ? sendCredit(ACCOUNT_KIND, owner, amount) : sendLock(operationId, amount);
+            case RefundAdvance advance ->
+                accounts += sendCredit(ADVANCE_KIND ^ advance.owner().word0(), advance.spendId(), advance.amount());
+            case RefundDebit(var spendId, var payer, var owner, long amount, var _) -> {
+                sendRefund(spendId, payer, owner, -amount);
+                accounts -= receiveCredit(ADVANCE_KIND ^ owner.word0(), spendId, amount);
+            }
+            case LockCredit(var lock, var _) -> {
                 locks += receiveCredit(LOCK_VALUE_KIND, Bytes32.ZERO, lock.amount());
                 receiveCredit(LOCK_FUNDING_KIND, lock.fundingId(), 1);
                 lockTree.addLeaf(lock.id());
@@ -165,16 +191,31 @@ final class BatchReplay {
         switch (settlement.outcome()) {
             case SETTLED, SETTLED_TO_ACCOUNT -> {
                 if (settlement.outcome() == SpendOutcome.SETTLED && spend.payeeLockId() != null) {
-                    locks -= sendCredit(LOCK_VALUE_KIND, Bytes32.ZERO, spend.amount());
-                    sendCredit(LOCK_FUNDING_KIND, spend.id(), 1);
+                    locks -= sendLock(spend.id(), spend.amount());
                 } else {
                     locks -= sendCredit(ACCOUNT_KIND, spend.payee(), spend.amount());
                 }
             }
-            case RETURNED -> locks -= sendCredit(ACCOUNT_KIND, spend.owner(), spend.amount());
+            case RETURNED -> returnCoins(spend.owner(), spend.committeeId(), spend.amount());
             case CLAIMED -> sendCredit(CLAIM_KIND ^ spend.payee().word0(), spend.id(), spend.amount());
             case CLAIM_VOIDED -> {}
         }
+    }
+
+    private void returnCoins(Bytes32 owner, int committeeId, long amount) {
+        var collection = new ReturnsCollection(owner, committeeId);
+        locks -= amount;
+        if (collections.contains(collection) || isEarlierCollection.test(collection)) {
+            accounts += amount;
+        } else {
+            sendCredit(ACCOUNT_KIND, owner, amount);
+        }
+    }
+
+    /** Returns {@code amount}. */
+    private long sendLock(Bytes32 fundingId, long amount) {
+        sendCredit(LOCK_FUNDING_KIND, fundingId, 1);
+        return sendCredit(LOCK_VALUE_KIND, Bytes32.ZERO, amount);
     }
 
     /** What the lock pays is not claimed from the bonds. */

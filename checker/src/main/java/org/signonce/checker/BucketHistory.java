@@ -23,9 +23,14 @@ import org.signonce.checker.wire.LedgerEntry.Issue;
 import org.signonce.checker.wire.LedgerEntry.LockCredit;
 import org.signonce.checker.wire.LedgerEntry.Reclaim;
 import org.signonce.checker.wire.LedgerEntry.Refund;
+import org.signonce.checker.wire.LedgerEntry.RefundAdvance;
+import org.signonce.checker.wire.LedgerEntry.RefundDebit;
 import org.signonce.checker.wire.LedgerEntry.RefundPayment;
 import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.Release;
 import org.signonce.checker.wire.LedgerEntry.ReservedCredit;
+import org.signonce.checker.wire.LedgerEntry.ReturnsCollection;
+import org.signonce.checker.wire.LedgerEntry.ReturnsMove;
 import org.signonce.checker.wire.LedgerEntry.Reversal;
 import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.Transfer;
@@ -39,6 +44,7 @@ final class BucketHistory {
     final Map<Bytes32, LockEvents> locks = new HashMap<>();
     final Map<Bytes32, RefundEvents> refunds = new HashMap<>();
     final AccountChecker accounts;
+    final ReturnBalanceChecker returns = new ReturnBalanceChecker();
     /** The owners that this worker's clients recorded. An exported partition may also hold other workers' owners. */
     final Set<Bytes32> recordedOwners = new HashSet<>();
 
@@ -167,7 +173,7 @@ final class BucketHistory {
     private void addEntry(LedgerEntry entry, long height, long order) {
         switch (entry) {
             case Settlement settlement -> addSettlement(settlement, height, order);
-            case Reversal reversal -> addReversal(reversal, height);
+            case Reversal reversal -> addReversal(reversal, height, order);
             case Refund refund -> {
                 accounts.addOperation(refund.operationId());
                 SpendEvents history = getSpend(refund.spend());
@@ -181,13 +187,27 @@ final class BucketHistory {
                 getRefunds(refund.spendId()).addRequest(height, refund.amount(), /* isFunded= */ true);
             case RefundPayment payment -> getRefunds(payment.spendId()).addPayment(height, payment.amount());
             case Reclaim reclaim -> addReclaim(reclaim, height, order);
-            case LockCredit(var created) -> {
+            case RefundDebit debit ->
+                getRefunds(debit.spendId()).addRequest(height, debit.amount(), /* isFunded= */ true);
+            case RefundAdvance(var spendId, var _, var owner, long amount, int committeeId) -> {
+                getRefunds(spendId).addPayment(height, amount);
+                returns.addChange(owner, committeeId, new EntryPosition(height, order), amount);
+            }
+            case ReturnsCollection collection -> returns.addCollection(collection, new EntryPosition(height, order));
+            case ReturnsMove move -> addReturnsMove(move, new EntryPosition(height, order));
+            case Release release -> {
+                var position = new EntryPosition(height, order);
+                getLock(release.lockId()).addRelease(position, release);
+                returns.addChange(release.owner(), release.committeeId(), position, release.sumAmount());
+            }
+            case LockCredit(var created, boolean isCertified) -> {
                 LockEvents lock = getLock(created.id());
                 if (lock.lock != null) {
                     findings.addViolation(Check.LOCK_CREATED_TWICE, "lock %s was created twice", created.id());
                 }
                 lock.lock = created;
                 lock.creationHeight = height;
+                lock.isCertified = isCertified;
             }
             case Issue(var id, var account, long amount) -> addOperation(id, account, height, order, amount);
             case Transfer(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
@@ -200,6 +220,15 @@ final class BucketHistory {
                         account,
                         new Movement(Kind.RESERVED_CREDIT, height, order, amount, Bytes32.ZERO, releaseHeight));
             default -> throw new IllegalStateException("entry " + entry + " does not concern an owner");
+        }
+    }
+
+    private void addReturnsMove(ReturnsMove move, EntryPosition position) {
+        accounts.addOperation(move.operationId());
+        returns.addChange(move.owner(), move.committeeId(), position, -move.amount());
+        Bytes32 lockId = move.lockId();
+        if (lockId != null) {
+            getLock(lockId).isExpected = true;
         }
     }
 
@@ -216,6 +245,9 @@ final class BucketHistory {
             case FundedRefund(var spendId, var payer, var _, long amount, long releaseHeight) ->
                 accounts.addMovement(
                         payer, new Movement(Kind.FUNDED_REFUND, height, order, amount, spendId, releaseHeight));
+            case RefundDebit(var spendId, var payer, var _, long amount, long releaseHeight) ->
+                accounts.addMovement(
+                        payer, new Movement(Kind.ADVANCED_REFUND, height, order, amount, spendId, releaseHeight));
             case RefundPayment(var spendId, var payer, var _, long amount) ->
                 accounts.addMovement(payer, new Movement(Kind.REFUND_PAYMENT, height, order, amount, spendId, 0));
             default -> throw new IllegalStateException("entry " + entry + " does not concern the payer of a refund");
@@ -239,14 +271,19 @@ final class BucketHistory {
         history.settlementHeight = height;
         history.settlementOrder = order;
         history.voterMask |= settlement.voterMask();
+        if (settlement.outcome() == LedgerEntry.SpendOutcome.RETURNED) {
+            SpendFields spend = history.spend;
+            returns.addChange(spend.owner(), spend.committeeId(), history.getSettlementPosition(), spend.amount());
+        }
     }
 
-    private void addReversal(Reversal reversal, long height) {
+    private void addReversal(Reversal reversal, long height, long order) {
         SpendEvents history = getSpend(reversal.spend());
         if (history.reversalHeight >= 0) {
             findings.addViolation(Check.REFUND_MISMATCH, "spend %s was reversed twice", history.spend.id());
         }
         history.reversalHeight = height;
+        history.reversalOrder = order;
         history.isVoided = reversal.isVoided();
         history.reversalRefund = reversal.refundAmount();
         history.refundOrdered += reversal.refundAmount();

@@ -16,12 +16,14 @@ enum Check {
     TIMELY_SPEND_DISPLACED("P3"),
     RECLAIM_EARLY("P3"),
     RECEIPT_LOST("P3"),
+    RELEASE_UNJUSTIFIED("P3"),
 
     INVALID_PAYMENT_ACCEPTED("P4"),
     ACCEPTED_WITHOUT_QUORUM("P4"),
     FAILED_TAP_CHARGED("P4"),
     FAILED_TAP_STRANDED("P4"),
     FAILED_TAP_RETURNED_LATE("P4"),
+    RACED_COINS_STRANDED("P4"),
     ACCEPTED_TAP_NOT_PAID("P4"),
     ACCEPTED_PAYMENT_REFUSED("P4"),
     REVERSAL_LOST("P4"),
@@ -60,6 +62,9 @@ enum Check {
     TOTALS_MISMATCH("conservation"),
     CREDIT_MISMATCH("conservation"),
     NEGATIVE_BALANCE("conservation"),
+    RETURNS_OVERDRAWN("conservation"),
+    UNCONFIRMED_LOCK_SPENT("confirmation"),
+    LOCK_NOT_CERTIFIED("confirmation"),
 
     BROKEN_CHAIN("hash_chain"),
     CONTENT_MISMATCH("hash_chain");

@@ -37,9 +37,14 @@ import org.signonce.checker.wire.LedgerEntry.PartialPayment;
 import org.signonce.checker.wire.LedgerEntry.Policy;
 import org.signonce.checker.wire.LedgerEntry.Reclaim;
 import org.signonce.checker.wire.LedgerEntry.Refund;
+import org.signonce.checker.wire.LedgerEntry.RefundAdvance;
+import org.signonce.checker.wire.LedgerEntry.RefundDebit;
 import org.signonce.checker.wire.LedgerEntry.RefundPayment;
 import org.signonce.checker.wire.LedgerEntry.RefundRequest;
+import org.signonce.checker.wire.LedgerEntry.Release;
 import org.signonce.checker.wire.LedgerEntry.ReservedCredit;
+import org.signonce.checker.wire.LedgerEntry.ReturnsCollection;
+import org.signonce.checker.wire.LedgerEntry.ReturnsMove;
 import org.signonce.checker.wire.LedgerEntry.Reversal;
 import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
@@ -197,6 +202,14 @@ final class EventRouter {
             case RefundRequest request -> routeRefund(request.owner(), request.payer(), location);
             case FundedRefund refund -> routeRefund(refund.owner(), refund.payer(), location);
             case RefundPayment payment -> routeRefund(payment.owner(), payment.payer(), location);
+            case RefundDebit debit -> routeRefund(debit.owner(), debit.payer(), location);
+            case RefundAdvance advance -> routeToKey(advance.owner(), location);
+            case Release release -> routeToKey(release.owner(), location);
+            case ReturnsMove move -> routeToKey(move.owner(), location);
+            case ReturnsCollection collection -> {
+                context.ledger().addCollection(collection, location.height());
+                routeToKey(collection.owner(), location);
+            }
             case Reclaim reclaim -> routeToKey(reclaim.owner(), location);
             case LockCredit credit -> routeToKey(credit.lock().terms().owner(), location);
             case Issue issue -> routeToKey(issue.account(), location);

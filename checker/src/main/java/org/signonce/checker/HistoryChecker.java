@@ -55,11 +55,13 @@ public final class HistoryChecker {
             BucketHistory bucket = new BucketHistory(context);
             buckets.drainBucket(bucketIndex, bucket::addEvent);
             new PartialPaymentChecker(context, bucket).checkClaimedSpends();
+            new ReleaseChecker(context, bucket).checkReleases();
             new OverlapChecker(context, bucket).checkOverlaps();
             new SettlementChecker(context, bucket).checkSettlement();
             new AcceptanceChecker(context).checkAcceptances(bucket);
             new RefundChecker(context, bucket).checkRefunds();
             bucket.accounts.checkAccounts();
+            bucket.returns.checkBalances(context.findings());
         });
     }
 }

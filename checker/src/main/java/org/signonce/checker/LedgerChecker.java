@@ -18,6 +18,7 @@ import org.signonce.checker.wire.BatchFields.Summary;
 import org.signonce.checker.wire.BatchFields.Totals;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.DomainHasher;
+import org.signonce.checker.wire.LedgerEntry.ReturnsCollection;
 import org.signonce.checker.wire.MerkleAccumulator;
 
 /** Checks the hash chain, that each header commits to the exported entries, and conservation at every batch. */
@@ -30,6 +31,8 @@ final class LedgerChecker {
     private final NavigableMap<Long, BatchFields> batches = new ConcurrentSkipListMap<>();
     private final Map<Integer, NavigableMap<PageKey, Supplier<ByteBuffer>>> pagesByPartition =
             new ConcurrentHashMap<>();
+
+    private final Map<ReturnsCollection, Long> collectionHeights = new ConcurrentHashMap<>();
 
     LedgerChecker(NetworkFacts facts, Findings findings) {
         this.facts = facts;
@@ -56,6 +59,10 @@ final class LedgerChecker {
                                         .thenComparingInt(PageKey::pageIndex)))
                         .putIfAbsent(new PageKey(height, pageIndex), loader)
                 == null;
+    }
+
+    void addCollection(ReturnsCollection collection, long height) {
+        collectionHeights.merge(collection, height, Math::min);
     }
 
     long getLastHeight() {
@@ -159,7 +166,11 @@ final class LedgerChecker {
         Totals previous = height == 1
                 ? Totals.ZERO
                 : getBatch(height - 1).summaries().get(partition).totals();
-        BatchReplay replay = new BatchReplay(networkId, previous, facts.hasRulesVersion2(height));
+        BatchReplay replay = new BatchReplay(
+                networkId,
+                previous,
+                facts.hasRulesVersion2(height),
+                collection -> collectionHeights.getOrDefault(collection, height) < height);
         pages.subMap(new PageKey(height, 0), new PageKey(height + 1, 0))
                 .values()
                 .forEach(loader -> replay.applyPage(loader.get()));

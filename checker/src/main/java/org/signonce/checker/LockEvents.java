@@ -1,14 +1,23 @@
 package org.signonce.checker;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.signonce.checker.wire.LedgerEntry.Release;
 import org.signonce.checker.wire.LockFields;
+import org.signonce.checker.wire.SpendFields.Range;
 
 /** Everything that clients and the ledger recorded about one lock. A height of -1 means that there is no record. */
 final class LockEvents {
     /** The coins {@code [start, end)} that a spend names in this lock. */
-    record Use(long start, long end, SpendEvents spend) {}
+    record Use(long start, long end, SpendEvents spend) {
+        boolean overlaps(Range range) {
+            return start < range.end() && range.start() < end;
+        }
+    }
 
     final List<Use> uses = new ArrayList<>(2);
 
@@ -17,7 +26,12 @@ final class LockEvents {
     LockFields lock;
 
     long creationHeight = -1;
-    /** A settled spend names this lock as its payee. */
+    /** The ledger has let it pay before its confirmation. */
+    boolean isCertified;
+
+    NavigableMap<EntryPosition, Release> releases = Collections.emptyNavigableMap();
+
+    /** A settled spend or a move of returns names this lock as its payee. */
     boolean isExpected;
 
     /** The value of the coins that claimed spends received. */
@@ -28,10 +42,36 @@ final class LockEvents {
     long reclaimOrder;
     long reclaimedAmount;
 
+    void addRelease(EntryPosition position, Release release) {
+        if (releases.isEmpty()) {
+            releases = new TreeMap<>();
+        }
+        releases.put(position, release);
+    }
+
+    /** Returns how many coins of {@code range} are released. */
+    long countReleasedCoins(Range range) {
+        return releases.values().stream()
+                .flatMap(release -> release.coins().stream())
+                .filter(range::overlaps)
+                .mapToLong(coins -> Math.min(coins.end(), range.end()) - Math.max(coins.start(), range.start()))
+                .sum();
+    }
+
+    /** Returns the last batch that released a coin of {@code range}, or -1. */
+    long findLastReleaseHeight(Range range) {
+        return releases.entrySet().stream()
+                .filter(release -> release.getValue().coins().stream().anyMatch(range::overlaps))
+                .mapToLong(release -> release.getKey().height())
+                .max()
+                .orElse(-1);
+    }
+
     boolean isReclaimedBefore(SpendEvents settled) {
-        return reclaimHeight >= 0
-                && (settled.settlementHeight == reclaimHeight
-                        ? settled.settlementOrder > reclaimOrder
-                        : settled.settlementHeight > reclaimHeight);
+        return isReclaimedBefore(settled.getSettlementPosition());
+    }
+
+    boolean isReclaimedBefore(EntryPosition position) {
+        return reclaimHeight >= 0 && new EntryPosition(reclaimHeight, reclaimOrder).isBefore(position);
     }
 }

@@ -11,11 +11,12 @@ import java.util.TreeMap;
 import org.signonce.checker.ClaimChecker.ClaimState;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.LedgerEntry.PartialPayment;
+import org.signonce.checker.wire.LedgerEntry.Release;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 import org.signonce.checker.wire.SpendFields;
 import org.signonce.checker.wire.SpendFields.Range;
 
-/** Replays the locks that a claimed spend names, and checks which of their coins each spend received. */
+/** Replays the locks that a claimed spend or a release names, and checks which of their coins each spend received. */
 final class PartialPaymentChecker {
     private final CheckContext context;
     private final Findings findings;
@@ -31,7 +32,8 @@ final class PartialPaymentChecker {
     /** Also sets the paid amounts of the claimed spends and their locks, which later checks read. */
     void checkClaimedSpends() {
         bucket.locks.forEach((lockId, lock) -> {
-            if (lock.uses.stream().anyMatch(use -> use.spend().isClaim())) {
+            if (!lock.releases.isEmpty()
+                    || lock.uses.stream().anyMatch(use -> use.spend().isClaim())) {
                 replayLock(lockId, lock);
             }
         });
@@ -46,11 +48,12 @@ final class PartialPaymentChecker {
         NavigableMap<Long, Long> spentEndsByStart = new TreeMap<>();
         List<LockEvents.Use> uses = lock.uses.stream()
                 .filter(use -> use.spend().outcome != null)
-                .sorted(Comparator.comparingLong((LockEvents.Use use) -> use.spend().settlementHeight)
-                        .thenComparingLong(use -> use.spend().settlementOrder))
+                .sorted(Comparator.comparing(use -> use.spend().getSettlementPosition()))
                 .toList();
+        NavigableMap<EntryPosition, Release> releases = new TreeMap<>(lock.releases);
         for (LockEvents.Use use : uses) {
             SpendEvents history = use.spend();
+            consumeReleases(releases.headMap(history.getSettlementPosition()), spentEndsByStart);
             Range input = new Range(lockId, use.start(), use.end());
             List<Range> unspent = listUnspentRanges(input, spentEndsByStart);
             if (!unspent.equals(List.of(input))) {
@@ -64,6 +67,21 @@ final class PartialPaymentChecker {
                 checkPaidCoins(history, lockId, lock, paid);
             }
         }
+        consumeReleases(releases, spentEndsByStart);
+    }
+
+    /** Moves the coins of {@code releases} to {@code spentEndsByStart}. */
+    private void consumeReleases(Map<EntryPosition, Release> releases, NavigableMap<Long, Long> spentEndsByStart) {
+        for (Release release : releases.values()) {
+            for (Range coins : release.coins()) {
+                List<Range> unspent = listUnspentRanges(coins, spentEndsByStart);
+                if (!unspent.equals(List.of(coins))) {
+                    findings.addViolation(Check.RANGE_PAID_TWICE, "a release returned the consumed coins %s", coins);
+                }
+                unspent.forEach(range -> spentEndsByStart.put(range.start(), range.end()));
+            }
+        }
+        releases.clear();
     }
 
     private static List<Range> listUnspentRanges(Range input, NavigableMap<Long, Long> spentEndsByStart) {

@@ -1,5 +1,6 @@
 package org.signonce.checker;
 
+import java.util.List;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 import org.signonce.checker.wire.LockFields;
@@ -41,17 +42,28 @@ final class SettlementChecker {
             LockEvents lockHistory = bucket.getLock(range.lockId());
             LockFields lock = lockHistory.lock;
             if (lock == null
-                    || lockHistory.creationHeight >= history.settlementHeight
+                    || lockHistory.creationHeight > history.settlementHeight
                     || !lock.terms().owner().equals(spend.owner())
                     || lock.terms().committeeId() != spend.committeeId()
                     || range.end() > lock.amount()) {
                 findings.addViolation(
                         Check.SETTLED_INVALID_SPEND, "spend %s settled with invalid input %s", spend.id(), range);
+            } else if (!lockHistory.isCertified && isUnconfirmed(lockHistory, history)) {
+                findings.addViolation(
+                        Check.UNCONFIRMED_LOCK_SPENT,
+                        "spend %s settled in batch %d, but an account funded its lock in batch %d",
+                        spend.id(),
+                        history.settlementHeight,
+                        lockHistory.creationHeight);
             } else if (history.hasConsumedInputs() && lockHistory.isReclaimedBefore(history)) {
                 findings.addViolation(
                         Check.RANGE_PAID_TWICE, "spend %s settled after the reclaim of lock %s", spend.id(), lock.id());
             }
         }
+    }
+
+    private boolean isUnconfirmed(LockEvents lock, SpendEvents settled) {
+        return settled.settlementHeight < lock.creationHeight + context.facts().confirmationDepth();
     }
 
     /** P3: an accepted spend, or a certificate that reached the ledger in time, is confirmed. */
@@ -128,6 +140,10 @@ final class SettlementChecker {
         SpendFields spend = history.spend;
         findings.addCount("accepted_taps", 1);
         measureSettlementLag(history);
+        if (history.outcome != null
+                && spend.inputs().stream().anyMatch(range -> isUnconfirmed(bucket.getLock(range.lockId()), history))) {
+            findings.addCount("respends", 1);
+        }
         if (history.acceptedTapCount > 1) {
             findings.addViolation(
                     Check.ACCEPTED_TWICE, "spend %s was accepted in %d taps", spend.id(), history.acceptedTapCount);
@@ -176,14 +192,48 @@ final class SettlementChecker {
         if (history.hasFailedHonestTap) {
             findings.addCount("failed_honest_taps", 1);
             checkReturn(history);
+        } else if (history.outcome == null
+                && isInReversedRace(history)
+                && findReleaseHeight(history) < 0
+                && !isExpiring(spend, context.ledger().getLastHeight())) {
+            findings.addViolation(
+                    Check.RACED_COINS_STRANDED,
+                    "spend %s and all that conflict with it are voided, but %s are not released",
+                    spend.id(),
+                    spend.inputs());
         }
+    }
+
+    /** Returns whether the spend has conflicts, and none of them has a certificate or can still pay its payee. */
+    private boolean isInReversedRace(SpendEvents history) {
+        List<SpendEvents> contenders = history.spend.inputs().stream()
+                .flatMap(range -> bucket.getLock(range.lockId()).uses.stream().filter(use -> use.overlaps(range)))
+                .map(LockEvents.Use::spend)
+                .distinct()
+                .toList();
+        return contenders.size() > 1
+                && history.voterMask != 0
+                && contenders.stream().allMatch(contender -> contender.isVoided && contender.outcome == null);
+    }
+
+    /** Returns the batch by which releases and a late certificate have returned all coins of the spend, or -1. */
+    private long findReleaseHeight(SpendEvents history) {
+        long amount = history.outcome == SpendOutcome.CLAIM_VOIDED ? history.partlyPaidAmount : 0;
+        long height = amount > 0 ? history.settlementHeight : -1;
+        for (SpendFields.Range range : history.spend.inputs()) {
+            LockEvents lock = bucket.getLock(range.lockId());
+            amount += lock.countReleasedCoins(range);
+            height = Math.max(height, lock.findLastReleaseHeight(range));
+        }
+        return amount < history.spend.amount() ? -1 : height;
     }
 
     /** An honest shopper's money is back before the run ends, and by the deadline if the history gives one. */
     private void checkReturn(SpendEvents history) {
         SpendFields spend = history.spend;
         long deadline = context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMillis, false);
-        if (!history.hasConsumedInputs()) {
+        long consumptionHeight = history.hasConsumedInputs() ? history.settlementHeight : findReleaseHeight(history);
+        if (consumptionHeight < 0) {
             if (!isExpiring(spend, Math.min(deadline, context.ledger().getLastHeight()))) {
                 findings.addViolation(
                         Check.FAILED_TAP_STRANDED,
@@ -199,7 +249,7 @@ final class SettlementChecker {
             return;
         }
         long returnHeight = history.isVoided
-                ? history.settlementHeight
+                ? consumptionHeight
                 : bucket.getRefunds(spend.id()).getCompletionHeight();
         findings.addCount("max_failed_tap_return_batches", returnHeight - history.reversalHeight + 1);
         findings.addCount("failed_honest_taps_with_deadline", deadline == ReturnDeadlines.NO_DEADLINE ? 0 : 1);
@@ -236,8 +286,16 @@ final class SettlementChecker {
             }
             return;
         }
+        if (history.isCertified && !history.isExpected && context.ledger().hasAllPartitions()) {
+            findings.addViolation(
+                    Check.LOCK_NOT_CERTIFIED,
+                    "lock %s can pay at once, but neither a spend nor returns funded it",
+                    lockId);
+        }
         context.policy().checkLock(lock, history.creationHeight);
-        long unspentAmount = lock.amount() - history.partlyPaidAmount;
+        long unspentAmount = lock.amount()
+                - history.partlyPaidAmount
+                - history.countReleasedCoins(new SpendFields.Range(lockId, 0, lock.amount()));
         for (LockEvents.Use use : history.uses) {
             unspentAmount -= use.spend().hasConsumedInputs() ? use.end() - use.start() : 0;
         }

@@ -57,6 +57,7 @@ final class SpendEvents {
     long partlyPaidAmount;
 
     long reversalHeight = -1;
+    long reversalOrder;
     boolean isVoided;
     /** The refunds that the owner's partition ordered, by reversal or at the merchant's request. */
     long refundOrdered;
@@ -88,6 +89,14 @@ final class SpendEvents {
 
     long getShownTimeMillis(int memberIndex) {
         return shownTimesMillis == null ? EvidenceArrivals.NEVER : shownTimesMillis[memberIndex];
+    }
+
+    EntryPosition getSettlementPosition() {
+        return new EntryPosition(settlementHeight, settlementOrder);
+    }
+
+    boolean isVoidedBefore(EntryPosition position) {
+        return isVoided && new EntryPosition(reversalHeight, reversalOrder).isBefore(position);
     }
 
     boolean hasSubmission() {

@@ -6,6 +6,7 @@ import static org.signonce.checker.TestHistory.SETTLED;
 
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,10 +43,13 @@ abstract class HistoryMutation {
 
     CheckReport expectViolations(Check... expected) throws Exception {
         CheckReport report = history.check();
+        // The history pays from its lock one batch after the funding, which only a depth of 1 permits.
+        Stream<Check> implied = history.confirmationDepth > 1 ? Stream.of(Check.UNCONFIRMED_LOCK_SPENT) : Stream.of();
         assertThat(report.violations().stream().map(Violation::code).distinct())
                 .as("%s", report.violations())
-                .containsExactlyInAnyOrderElementsOf(
-                        Arrays.stream(expected).map(Check::getCode).toList());
+                .containsExactlyInAnyOrderElementsOf(Stream.concat(Arrays.stream(expected), implied)
+                        .map(Check::getCode)
+                        .toList());
         return report;
     }
 

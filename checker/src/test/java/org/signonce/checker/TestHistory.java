@@ -29,6 +29,7 @@ final class TestHistory {
     static final int SETTLED = 2;
     static final int RETURNED = 4;
     static final int CLAIMED = 5;
+    static final int CLAIM_VOIDED = 6;
 
     record TestLock(TestKey owner, Bytes32 id) {}
 
@@ -43,6 +44,7 @@ final class TestHistory {
     final TestKey merchant = createKey();
     final List<TestKey> operators = Stream.generate(this::createKey).limit(5).toList();
     int confirmationDepth = 1;
+    int fundingCreditTag = 33;
 
     TestHistory(Path directory) throws IOException, GeneralSecurityException {
         this.directory = directory;
@@ -85,9 +87,7 @@ final class TestHistory {
         ledger.addEntry(4, operationId, owner, amount, 1);
         Bytes32 fundingId = hasher.computeHash("ledger/funding", ByteBuffer.wrap(encodeFields(operationId, 0)));
         byte[] lock = encodeFields(1, owner, 0, fallbackHeight * TestLedger.INTERVAL_MILLIS, amount, fundingId);
-        ledger.addEntry(33, lock);
-        return new TestLock(
-                owner, LockFields.read(ByteBuffer.wrap(lock), hasher).id());
+        return creditLock(fundingCreditTag, owner, lock);
     }
 
     TestSpend createSpend(TestLock lock, long offset, long amount) {
@@ -95,8 +95,27 @@ final class TestHistory {
     }
 
     TestSpend createSpend(TestLock lock, long offset, long amount, TestKey payee) {
+        return createSpendToPayee(lock, offset, amount, encodeFields(1, payee));
+    }
+
+    /** Adds the credit of a lock that can pay at once. */
+    TestLock certifyLock(TestKey owner, long amount, Bytes32 fundingId) {
+        return creditLock(50, owner, encodeFields(1, encodeTerms(owner), amount, fundingId));
+    }
+
+    static byte[] encodeTerms(TestKey owner) {
+        return encodeFields(owner, 0, 100 * TestLedger.INTERVAL_MILLIS);
+    }
+
+    private TestLock creditLock(int entryTag, TestKey owner, byte[] lock) {
+        ledger.addEntry(entryTag, lock);
+        return new TestLock(
+                owner, LockFields.read(ByteBuffer.wrap(lock), hasher).id());
+    }
+
+    TestSpend createSpendToPayee(TestLock lock, long offset, long amount, byte[] payee) {
         byte[] paymentId = encodeFields(7, TestEncoder.encodeLong(random.nextLong()), new byte[8]);
-        byte[] bytes = encodeFields(1, lock.owner(), 0, 1, lock.id(), offset, amount, 1, payee, paymentId);
+        byte[] bytes = encodeFields(1, lock.owner(), 0, 1, lock.id(), offset, amount, payee, paymentId);
         return new TestSpend(
                 lock.owner(), SpendFields.read(ByteBuffer.wrap(bytes), hasher).id(), amount, bytes);
     }
@@ -116,6 +135,10 @@ final class TestHistory {
         } else {
             ledger.addEntry(32, outcome == RETURNED ? spend.owner() : merchant, spend.amount());
         }
+    }
+
+    void voidSpend(TestSpend spend) {
+        ledger.addEntry(6, 7, 0, spend.bytes());
     }
 
     void reverseSettledSpend(TestSpend spend) {

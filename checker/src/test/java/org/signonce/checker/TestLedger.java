@@ -10,8 +10,10 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.Signature;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.checker.wire.BatchFields.Summary;
@@ -19,6 +21,7 @@ import org.signonce.checker.wire.BatchFields.Totals;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.DomainHasher;
 import org.signonce.checker.wire.LedgerEntry;
+import org.signonce.checker.wire.LedgerEntry.ReturnsCollection;
 
 /** Seals whatever entries a test adds, right or wrong, into signed batches of one partition. */
 final class TestLedger {
@@ -29,6 +32,8 @@ final class TestLedger {
     private final KeyPair keyPair;
     private final ByteArrayOutputStream operations = new ByteArrayOutputStream();
     private final ByteArrayOutputStream credits = new ByteArrayOutputStream();
+    private final Set<ReturnsCollection> collections = new HashSet<>();
+    private final Set<ReturnsCollection> sealedCollections = new HashSet<>();
     private Totals totals = Totals.ZERO;
 
     /** By height. Tests may corrupt these before {@link #export}. */
@@ -64,11 +69,18 @@ final class TestLedger {
         (tag < LedgerEntry.FIRST_CREDIT_TAG ? operations : credits).writeBytes(encodeFields(entry.length, entry));
     }
 
+    void collectReturns(TestEncoder.TestKey owner) {
+        addEntry(16, owner, 0);
+        collections.add(new ReturnsCollection(owner.point(), 0));
+    }
+
     void sealBatch() throws GeneralSecurityException {
         byte[] page = encodeFields(operations.toByteArray(), credits.toByteArray());
         operations.reset();
         credits.reset();
-        BatchReplay replay = new BatchReplay(NETWORK_ID, totals, hasRulesVersion2());
+        BatchReplay replay =
+                new BatchReplay(NETWORK_ID, totals, hasRulesVersion2(), Set.copyOf(sealedCollections)::contains);
+        sealedCollections.addAll(collections);
         replay.applyPage(ByteBuffer.wrap(page));
         Summary summary = replay.finishSummary();
         totals = totalsCorruption.apply(summary.totals());

@@ -3,6 +3,7 @@ package org.signonce.checker.wire;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One entry of an exported batch, as docs/protocol/ledger.md defines it. */
 public sealed interface LedgerEntry {
@@ -54,9 +55,7 @@ public sealed interface LedgerEntry {
     /** The coins of one lock that paid a part of a spend that overlaps settled coins. */
     record PartialPayment(Bytes32 spendId, Bytes32 account, List<SpendFields.Range> coins) implements LedgerEntry {
         public long sumAmount() {
-            return coins.stream()
-                    .mapToLong(range -> range.end() - range.start())
-                    .sum();
+            return SpendFields.Range.sumLengths(coins);
         }
     }
 
@@ -64,9 +63,41 @@ public sealed interface LedgerEntry {
 
     record ClaimRefund(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount) implements LedgerEntry {}
 
+    /** From this entry on, the returns of the owner's locks in the committee go to its return balance. */
+    record ReturnsCollection(Bytes32 owner, int committeeId) implements LedgerEntry {}
+
+    /** {@code lockId} is null if the value goes to the owner's account. */
+    record ReturnsMove(
+            Bytes32 operationId,
+            int committeeId,
+            Bytes32 owner,
+            @Nullable Bytes32 lockId,
+            long amount) implements LedgerEntry {}
+
+    /** A refund that reaches the return balance at once. A {@link RefundDebit} of the same batch pays for it. */
+    record RefundAdvance(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount, int committeeId)
+            implements LedgerEntry {}
+
+    record RefundDebit(Bytes32 spendId, Bytes32 payer, Bytes32 owner, long amount, long releaseHeight)
+            implements LedgerEntry {}
+
+    /** One entry of a member's statement, which denies every other spend of its coins. */
+    record StatedRecord(int memberIndex, SpendFields.Range coins, Bytes32 spendId) {
+        public static final Bytes32 RELEASED = new Bytes32(-1, -1, -1, -1);
+    }
+
+    record Release(
+            Bytes32 lockId, int committeeId, Bytes32 owner, List<SpendFields.Range> coins, List<StatedRecord> records)
+            implements LedgerEntry {
+        public long sumAmount() {
+            return SpendFields.Range.sumLengths(coins);
+        }
+    }
+
     record AccountCredit(Bytes32 account, long amount) implements LedgerEntry {}
 
-    record LockCredit(LockFields lock) implements LedgerEntry {}
+    /** A certified lock can pay before it is confirmed. */
+    record LockCredit(LockFields lock, boolean isCertified) implements LedgerEntry {}
 
     record ReservedCredit(Bytes32 account, long amount, long releaseHeight) implements LedgerEntry {}
 
@@ -127,11 +158,22 @@ public sealed interface LedgerEntry {
             case 10 -> new ClaimPayment(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
             case 11 -> new BondRelease(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in));
             case 12 -> new GenesisBond(Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
-            case 13 -> new PartialPayment(Bytes32.readHash(in), Bytes32.readKey(in), readRanges(in));
+            case 13 ->
+                new PartialPayment(Bytes32.readHash(in), Bytes32.readKey(in), readRanges(in, Bytes32.readHash(in)));
             case 14 -> new BondReturn(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
             case 15 -> new ClaimRefund(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
+            case 16 -> new ReturnsCollection(Bytes32.readKey(in), Wire.readIntVarint(in));
+            case 17 -> readReturnsMove(in, hasher);
+            case 18 ->
+                new RefundAdvance(
+                        Bytes32.readHash(in),
+                        Bytes32.readKey(in),
+                        Bytes32.readKey(in),
+                        readAmount(in),
+                        Wire.readIntVarint(in));
+            case 24 -> readRelease(in);
             case 32 -> new AccountCredit(Bytes32.readKey(in), readAmount(in));
-            case 33 -> new LockCredit(LockFields.read(in, hasher));
+            case 33, 50 -> new LockCredit(LockFields.read(in, hasher), /* isCertified= */ tag == 50);
             case 34 -> new BondCredit(Bytes32.readKey(in), Bytes32.ZERO, readAmount(in));
             case 35 ->
                 new RefundRequest(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
@@ -158,6 +200,13 @@ public sealed interface LedgerEntry {
 
             case 45, 46, 48 -> new Ignored();
             case 47 -> new Policy(Wire.readIntVarint(in), readAmount(in));
+            case 51 ->
+                new RefundDebit(
+                        Bytes32.readHash(in),
+                        Bytes32.readKey(in),
+                        Bytes32.readKey(in),
+                        readAmount(in),
+                        Wire.readVarint(in));
             default -> throw new IllegalArgumentException("unknown ledger entry tag " + tag);
         };
     }
@@ -166,7 +215,35 @@ public sealed interface LedgerEntry {
         return Wire.readVarint(in);
     }
 
+    private static LedgerEntry readReturnsMove(ByteBuffer in, DomainHasher hasher) {
+        Bytes32 operationId = Bytes32.readHash(in);
+        int committeeId = Wire.readIntVarint(in);
+        PayeeFields payee = PayeeFields.read(in);
+        long amount = readAmount(in);
+        return new ReturnsMove(
+                operationId, committeeId, payee.key(), payee.computeLockId(amount, operationId, hasher), amount);
+    }
+
+    private static LedgerEntry readRelease(ByteBuffer in) {
+        Bytes32 lockId = Bytes32.readHash(in);
+        var release = new Release(
+                lockId, Wire.readIntVarint(in), Bytes32.readKey(in), readRanges(in, lockId), new ArrayList<>());
+        for (int statementCount = Wire.readIntVarint(in); statementCount > 0; statementCount--) {
+            int memberIndex = Wire.readIntVarint(in);
+            for (int recordCount = Wire.readIntVarint(in); recordCount > 0; recordCount--) {
+                long start = Wire.readVarint(in);
+                var coins = new SpendFields.Range(lockId, start, start + Wire.readVarint(in));
+                release.records().add(new StatedRecord(memberIndex, coins, Bytes32.readHash(in)));
+            }
+        }
+        return release;
+    }
+
+    /** Evidence of version 2 has a statement in the position of the second spend, and only subscribers verify it. */
     private static LedgerEntry readConviction(ByteBuffer in, DomainHasher hasher) {
+        if (in.get(in.position()) == 2) {
+            return new Ignored();
+        }
         Wire.expectByte(in, "evidence version", 1);
         return new Conviction(SpendFields.read(in, hasher), SpendFields.read(in, hasher));
     }
@@ -191,9 +268,8 @@ public sealed interface LedgerEntry {
         return keys;
     }
 
-    /** Reads a lock ID and an interval set. */
-    private static List<SpendFields.Range> readRanges(ByteBuffer in) {
-        Bytes32 lockId = Bytes32.readHash(in);
+    /** Reads an interval set. */
+    private static List<SpendFields.Range> readRanges(ByteBuffer in, Bytes32 lockId) {
         List<SpendFields.Range> ranges = new ArrayList<>();
         long end = 0;
         for (int remaining = Wire.readIntVarint(in); remaining > 0; remaining--) {

@@ -19,12 +19,15 @@ public record SpendFields(
         Bytes32 payee,
         @Nullable Bytes32 payeeLockId) {
     private static final int VERSION = 1;
-    private static final int NEW_LOCK_TAG = 2;
     private static final int NONCE_BYTES = 16;
 
     /** The coins {@code [start, end)} of one lock. */
     public record Range(Bytes32 lockId, long start, long end) {
-        boolean overlaps(Range other) {
+        static long sumLengths(List<Range> ranges) {
+            return ranges.stream().mapToLong(range -> range.end - range.start).sum();
+        }
+
+        public boolean overlaps(Range other) {
             return lockId.equals(other.lockId) && Math.max(start, other.start) < Math.min(end, other.end);
         }
     }
@@ -56,15 +59,12 @@ public record SpendFields(
             inputs.add(new Range(lockId, offset, Math.addExact(offset, inputAmount)));
             amount = Math.addExact(amount, inputAmount);
         }
-        boolean paysNewLock = input.get() == NEW_LOCK_TAG;
-        int payeeStart = input.position();
-        Bytes32 payee = paysNewLock ? LockFields.Terms.read(input).owner() : Bytes32.readKey(input);
-        ByteBuffer payeeBytes = Wire.sliceSince(input, payeeStart);
+        PayeeFields payee = PayeeFields.read(input);
         Wire.readVarint(input); // The terminal ID.
         input.position(input.position() + NONCE_BYTES);
         Bytes32 id = hasher.computeHash("spend", Wire.sliceSince(input, start));
-        Bytes32 payeeLockId = paysNewLock ? LockFields.computeId(payeeBytes, amount, id, hasher) : null;
-        return new SpendFields(id, owner, committeeId, inputs, amount, payee, payeeLockId);
+        return new SpendFields(
+                id, owner, committeeId, inputs, amount, payee.key(), payee.computeLockId(amount, id, hasher));
     }
 
     public boolean conflictsWith(SpendFields other) {
