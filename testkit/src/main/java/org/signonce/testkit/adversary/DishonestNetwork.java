@@ -2,6 +2,8 @@ package org.signonce.testkit.adversary;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -29,6 +31,9 @@ import org.signonce.testkit.workload.OperatorSpec;
 
 /** The network of a real guarantor node, with the answers to vote requests altered. */
 public final class DishonestNetwork implements Network {
+    /** Frees the request's memory long after its caller has given up. */
+    private static final Duration SILENCE = Duration.ofSeconds(10);
+
     private final Environment environment;
     private final Network delegate;
     private final NetworkId networkId;
@@ -77,9 +82,11 @@ public final class DishonestNetwork implements Network {
         delegate.trustOrganization(trust);
     }
 
+    private void withholdAnswer(Responder<?> responder) {
+        environment.schedule(SILENCE, () -> responder.fail(ErrorCode.UNAVAILABLE, "no answer"));
+    }
+
     private final class AlteringResponder implements Responder<VoteResponse> {
-        /** Frees the request's memory long after its caller has given up. */
-        private static final Duration SILENCE = Duration.ofSeconds(10);
 
         private final VoteRequest request;
         private final Responder<VoteResponse> responder;
@@ -93,7 +100,8 @@ public final class DishonestNetwork implements Network {
         public void respond(VoteResponse honest) {
             switch (behavior) {
                 case SLOW -> environment.schedule(delay, () -> responder.respond(honest));
-                case SILENT -> environment.schedule(SILENCE, () -> responder.fail(ErrorCode.UNAVAILABLE, "no answer"));
+                case SILENT -> withholdAnswer(responder);
+                case SILENT_ON_RACES -> omitRacedVotes(honest);
                 case INVALID_VOTES -> responder.respond(corruptVotes(honest));
                 case FALSE_REFUSALS ->
                     responder.respond(new VoteResponse(inventRefusals(), null, honest.routingTable()));
@@ -114,6 +122,25 @@ public final class DishonestNetwork implements Network {
         @Override
         public boolean isOpen() {
             return responder.isOpen();
+        }
+
+        /** A response must cover every payment of its request, so beside an honest payment a raced one is unavailable. */
+        private void omitRacedVotes(VoteResponse honest) {
+            List<Payment> payments = request.payments();
+            Map<Integer, VoteRefusal> refusals = new TreeMap<>();
+            for (int index = 0; index < payments.size(); index++) {
+                if (payments.get(index).spend().paymentId().terminalId() == TargetTerminal.TERMINAL_ID) {
+                    refusals.put(index, new VoteRefusal(index, RefusalCode.UNAVAILABLE, null));
+                }
+            }
+            if (refusals.isEmpty()) {
+                responder.respond(honest);
+            } else if (refusals.size() == payments.size()) {
+                withholdAnswer(responder);
+            } else {
+                honest.refusals().forEach(refusal -> refusals.putIfAbsent(refusal.index(), refusal));
+                responder.respond(replaceRefusals(honest, List.copyOf(refusals.values())));
+            }
         }
 
         /** Answers with random bytes, a genuine signature of another tree, or a refusal of a spend that was not sent. */
@@ -151,14 +178,15 @@ public final class DishonestNetwork implements Network {
             List<VoteRefusal> kept = honest.refusals().stream()
                     .filter(refusal -> refusal.code() != RefusalCode.CONFLICT && refusal.code() != RefusalCode.REVERSED)
                     .toList();
-            if (kept.size() == honest.refusals().size()) {
-                return honest;
-            }
+            return kept.size() == honest.refusals().size() ? honest : replaceRefusals(honest, kept);
+        }
+
+        private VoteResponse replaceRefusals(VoteResponse honest, List<VoteRefusal> refusals) {
             return VoteResponse.sign(
                     networkId,
                     operatorKey,
                     request.payments().stream().map(Payment::id).toList(),
-                    kept,
+                    refusals,
                     honest.routingTable());
         }
     }

@@ -14,6 +14,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.history.SenderKind;
+import org.signonce.client.terminal.TapResult;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.ProvenLock;
@@ -25,7 +26,7 @@ import org.signonce.testkit.workload.TrafficSpec;
 
 /**
  * An owner signs several spends of one range, hands each to its own share of the guarantors, and then taps with one of
- * them. In a race of gates it taps with two of them at once instead.
+ * them. In a race of gates, and in a share of the others, it taps with all of them at once.
  */
 final class RaceScenario extends PeriodicScenario {
     private static final int LOCKS_PER_OWNER = 3;
@@ -76,6 +77,7 @@ final class RaceScenario extends PeriodicScenario {
         private final CoinPool ranges;
         private final CoinPool wholeLocks;
         private final RandomGenerator random;
+        private final ReleaseTimer releaseTimer;
         private final Histogram refusalLatenciesMillis = new SynchronizedHistogram(3);
 
         RaceAttack(Attacker attacker, CoinPool ranges, CoinPool wholeLocks) {
@@ -83,6 +85,7 @@ final class RaceScenario extends PeriodicScenario {
             this.ranges = ranges;
             this.wholeLocks = wholeLocks;
             this.random = attacker.getRandom();
+            this.releaseTimer = new ReleaseTimer(attacker.getContext());
         }
 
         @Override
@@ -95,13 +98,13 @@ final class RaceScenario extends PeriodicScenario {
                             .toList())
                     .iterator();
             List<CertificateBuilder> builders = new ArrayList<>();
-            List<Purchase> tapped = new ArrayList<>();
+            List<List<Purchase>> tapped = new ArrayList<>();
             for (Race race : races) {
                 List<Purchase> contenders =
                         race.contenders().stream().map(_ -> purchases.next()).toList();
                 builders.addAll(createBuilders(race.split(), contenders));
-                tapped.addAll(
-                        race.split().isEmpty()
+                tapped.add(
+                        race.split().isEmpty() || random.nextDouble() < spec.tapAllRatio()
                                 ? contenders
                                 : List.of(contenders.get(random.nextInt(contenders.size()))));
             }
@@ -116,7 +119,8 @@ final class RaceScenario extends PeriodicScenario {
         }
 
         @Override
-        public void finishAttack() {
+        public void finishAttack() throws InterruptedException {
+            releaseTimer.awaitReleases();
             attacker.addCount("max_race_refusal_p99_ms", refusalLatenciesMillis.getValueAtPercentile(99));
         }
 
@@ -171,22 +175,39 @@ final class RaceScenario extends PeriodicScenario {
             return builders;
         }
 
-        private void runTaps(List<Purchase> purchases) throws InterruptedException {
+        private void runTaps(List<List<Purchase>> purchasesByRace) throws InterruptedException {
             long startNanos = System.nanoTime();
-            List<CompletableFuture<Void>> results = purchases.stream()
-                    .map(purchase -> attacker.getTerminal()
-                            .submitTap(purchase, SenderKind.CHEATING)
-                            .thenAccept(result -> {
-                                attacker.addCount(
-                                        "races.tap." + result.status().name().toLowerCase(Locale.ROOT), 1);
-                                if (result.refusal() == RefusalCode.CONFLICT && attacker.isMeasuring()) {
-                                    refusalLatenciesMillis.recordValue((System.nanoTime() - startNanos) / 1_000_000);
-                                }
-                            }))
+            List<List<CompletableFuture<TapResult>>> resultsByRace = purchasesByRace.stream()
+                    .map(purchases -> purchases.stream()
+                            .map(purchase -> submitTap(purchase, startNanos))
+                            .toList())
                     .toList();
-            for (CompletableFuture<Void> result : results) {
-                Attacker.awaitResult(result);
+            for (int index = 0; index < purchasesByRace.size(); index++) {
+                List<Purchase> purchases = purchasesByRace.get(index);
+                boolean areAllReversed = purchases.size() > 1;
+                for (CompletableFuture<TapResult> result : resultsByRace.get(index)) {
+                    areAllReversed &= Attacker.awaitResult(result).reversing();
+                }
+                if (areAllReversed && attacker.isMeasuring()) {
+                    releaseTimer.addRace(
+                            purchases.stream()
+                                    .map(purchase -> purchase.payment().spend())
+                                    .toList(),
+                            startNanos);
+                }
             }
+        }
+
+        private CompletableFuture<TapResult> submitTap(Purchase purchase, long startNanos) {
+            return attacker.getTerminal()
+                    .submitTap(purchase, SenderKind.CHEATING)
+                    .thenApply(result -> {
+                        attacker.addCount("races.tap." + result.status().name().toLowerCase(Locale.ROOT), 1);
+                        if (result.refusal() == RefusalCode.CONFLICT && attacker.isMeasuring()) {
+                            refusalLatenciesMillis.recordValue((System.nanoTime() - startNanos) / 1_000_000);
+                        }
+                        return result;
+                    });
         }
     }
 }

@@ -38,7 +38,7 @@ import org.signonce.testkit.run.RunContext;
 /** The honest terminals at which a scenario's owners pay, and direct access to their gateways. Thread-safe. */
 final class TargetTerminal implements TerminalObserver {
     /** Above the terminal IDs of the honest traffic. */
-    private static final long TERMINAL_ID = 1L << 40;
+    static final long TERMINAL_ID = 1L << 40;
 
     private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(5);
     private static final long REVERSAL_DRAIN_TIMEOUT_SECONDS = 180;

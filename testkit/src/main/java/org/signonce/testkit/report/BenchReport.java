@@ -32,7 +32,11 @@ public record BenchReport(
         long terminalConnections,
         double requestsPerTap,
         PaymentBytes paymentBytes,
-        @JsonProperty("settlement_lag_ms") SettlementLag settlementLagMillis,
+        long respends,
+        @JsonProperty("time_to_spendable_ms") Percentiles timeToSpendableMillis,
+        @JsonProperty("settlement_lag_ms") Percentiles settlementLagMillis,
+        long releasedRanges,
+        @JsonProperty("time_to_release_ms") Percentiles timeToReleaseMillis,
         long closedLocks,
         Map<String, Double> liveHeapGrowthRatio,
         Map<String, Double> diskWriteBytesPerTransfer,
@@ -58,8 +62,8 @@ public record BenchReport(
     /** The size of what a wallet hands to a terminal. */
     public record PaymentBytes(long p50, long max) {}
 
-    /** Percentiles of the time from a tap's acceptance to its confirmation. */
-    public record SettlementLag(long p50, long p99) {}
+    /** Percentiles of a duration, which are 0 if the run has no sample. */
+    public record Percentiles(long p50, long p99) {}
 
     /** One phase of the workload; {@code goodputPerSecond} counts the attempts that were accepted within 300 ms. */
     public record Phase(
@@ -94,6 +98,8 @@ public record BenchReport(
                 Faults        %d, and %d shard reconfigurations
                 Adversaries   %d conflict probes, %d races, %d double certificates
                 Settlement    %d unsettled, %d reversals, %d reclaims
+                Respends      %d; spendable after p50 %d ms, p99 %d ms
+                Releases      %d ranges; released after p50 %d ms, p99 %d ms
                 Violations    %d
                 """.formatted(
                         attempted,
@@ -119,6 +125,12 @@ public record BenchReport(
                         unsettled,
                         reversals,
                         reclaims,
+                        respends,
+                        timeToSpendableMillis.p50(),
+                        timeToSpendableMillis.p99(),
+                        releasedRanges,
+                        timeToReleaseMillis.p50(),
+                        timeToReleaseMillis.p99(),
                         violations.size()));
         violations.forEach(violation -> text.append("  %s: %s%n".formatted(violation.promise(), violation.message())));
         return text.toString();

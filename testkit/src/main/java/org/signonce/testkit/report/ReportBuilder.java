@@ -23,6 +23,12 @@ public final class ReportBuilder {
     /** Followed by a size in bytes, it names the counter of the sampled payments of that size. */
     public static final String PAYMENT_BYTES_PREFIX = "payment_bytes.";
 
+    /** The prefixes of {@link RunCounters#addDuration}. The report has their percentiles instead of their counters. */
+    public static final String TIME_TO_SPENDABLE_PREFIX = "time_to_spendable_ms.";
+
+    public static final String TIME_TO_RELEASE_PREFIX = "time_to_release_ms.";
+
+    public static final String RESPEND_COUNTER = "respends";
     public static final String CLOSED_LOCK_COUNTER = "max_closed_locks";
 
     /** Each is followed by a role. */
@@ -92,15 +98,17 @@ public final class ReportBuilder {
                 Math.round(1_000.0 * counters.getValue(REQUEST_COUNTER) / Math.max(1, counters.getValue(TAP_COUNTER)))
                         / 1_000.0,
                 summarizePaymentBytes(),
-                new BenchReport.SettlementLag(
-                        findPercentile(check.settlementLagCounts(), 50),
-                        findPercentile(check.settlementLagCounts(), 99)),
+                counters.getValue(RESPEND_COUNTER),
+                summarizeMillis(readHistogram(TIME_TO_SPENDABLE_PREFIX)),
+                summarizeMillis(check.settlementLagCounts()),
+                check.counts().getOrDefault("released_ranges", 0L),
+                summarizeMillis(readHistogram(TIME_TO_RELEASE_PREFIX)),
                 counters.getValue(CLOSED_LOCK_COUNTER),
                 computeHeapGrowthRatios(),
                 divideByTransfers(usage.diskWriteBytes()),
                 divideByTransfers(usage.diskGrowthBytes()),
                 usage.maxResidentBytes(),
-                counters.toSortedMap(),
+                listReportedCounters(),
                 summarizePhases(),
                 workers.getFirst().startTimeMillis(),
                 faults,
@@ -126,14 +134,31 @@ public final class ReportBuilder {
         return ratios;
     }
 
+    private Map<String, Long> listReportedCounters() {
+        Map<String, Long> reported = counters.toSortedMap();
+        reported.keySet()
+                .removeIf(name -> name.startsWith(TIME_TO_SPENDABLE_PREFIX) || name.startsWith(TIME_TO_RELEASE_PREFIX));
+        return reported;
+    }
+
     private BenchReport.PaymentBytes summarizePaymentBytes() {
-        Map<Long, Long> countsBySize = new HashMap<>();
+        Map<Long, Long> countsBySize = readHistogram(PAYMENT_BYTES_PREFIX);
+        return new BenchReport.PaymentBytes(findPercentile(countsBySize, 50), findPercentile(countsBySize, 100));
+    }
+
+    private static BenchReport.Percentiles summarizeMillis(Map<Long, Long> countsByMillis) {
+        return new BenchReport.Percentiles(findPercentile(countsByMillis, 50), findPercentile(countsByMillis, 99));
+    }
+
+    /** Returns the counters whose name is {@code prefix} and a number, by that number. */
+    private Map<Long, Long> readHistogram(String prefix) {
+        Map<Long, Long> countsByValue = new HashMap<>();
         counters.toSortedMap().forEach((name, count) -> {
-            if (name.startsWith(PAYMENT_BYTES_PREFIX)) {
-                countsBySize.put(Long.parseLong(name.substring(PAYMENT_BYTES_PREFIX.length())), count);
+            if (name.startsWith(prefix)) {
+                countsByValue.put(Long.parseLong(name.substring(prefix.length())), count);
             }
         });
-        return new BenchReport.PaymentBytes(findPercentile(countsBySize, 50), findPercentile(countsBySize, 100));
+        return countsByValue;
     }
 
     /** Returns 0 if there are no values. */

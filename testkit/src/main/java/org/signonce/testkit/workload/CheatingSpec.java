@@ -32,7 +32,8 @@ public record CheatingSpec(
                     List.of(List.of(2, 2, 1), List.of(3, 2), List.of()),
                     /* multiInputRatio= */ 0.2,
                     /* wholeLockRatio= */ 0.1,
-                    /* followUpRatio= */ 0.05),
+                    /* followUpRatio= */ 0.05,
+                    /* tapAllRatio= */ 0),
             new Rate(0),
             new Rate(0),
             new Withholding(0, /* maxDelayMillis= */ 10_000),
@@ -68,7 +69,8 @@ public record CheatingSpec(
             List<List<Integer>> splits,
             double multiInputRatio,
             double wholeLockRatio,
-            double followUpRatio) {
+            double followUpRatio,
+            double tapAllRatio) {
         public Races {
             requireRate(ratePerSecond);
             requireRange("the length of splits", splits.size(), 1, 1_000);
@@ -81,6 +83,7 @@ public record CheatingSpec(
             requireRatio("multi_input_ratio", multiInputRatio);
             requireRatio("whole_lock_ratio", wholeLockRatio);
             requireRatio("follow_up_ratio", followUpRatio);
+            requireRatio("tap_all_ratio", tapAllRatio);
         }
     }
 

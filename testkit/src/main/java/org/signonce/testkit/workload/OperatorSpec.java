@@ -16,6 +16,7 @@ public record OperatorSpec(int operator, Behavior behavior, long delayMillis, lo
     public enum Behavior {
         SLOW,
         SILENT,
+        SILENT_ON_RACES,
         INVALID_VOTES,
         FALSE_REFUSALS,
         EQUIVOCATING

@@ -56,7 +56,7 @@ class ReportBuilderTest {
 
         assertThat(report.requestsPerTap()).isEqualTo(1.25);
         assertThat(report.paymentBytes()).isEqualTo(new BenchReport.PaymentBytes(900, 1_100));
-        assertThat(report.settlementLagMillis()).isEqualTo(new BenchReport.SettlementLag(500, 1_000));
+        assertThat(report.settlementLagMillis()).isEqualTo(new BenchReport.Percentiles(500, 1_000));
     }
 
     @Test
