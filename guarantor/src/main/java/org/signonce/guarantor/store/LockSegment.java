@@ -24,6 +24,9 @@ final class LockSegment {
     /** The ledger is asked again about an unsettled record after a quarter of its age, and at least this often. */
     private static final long MAX_RETRY_SECONDS = 600;
 
+    /** An old record waits this long for the newer ones of its lock, so that one query settles them all. */
+    private static final long MAX_GROUPING_SECONDS = 20;
+
     private static final int MIN_BUSY_RECORDS = 4_096;
     /** A shorter value has room for another exact record. Even the largest value fits in one block of the pool. */
     private static final int MAX_APPENDABLE_BYTES = LockState.MAX_EXACT_RECORDS * LockValue.MIN_RECORD_BYTES;
@@ -238,7 +241,8 @@ final class LockSegment {
             if (state.getRecordCount() == 0) {
                 return SettlementSchedule.NEVER;
             }
-            long dueSeconds = getSettlementSeconds(state.getOldestRecordSeconds());
+            long dueSeconds = getSettlementSeconds(
+                    Math.min(state.getNewestRecordSeconds(), state.getOldestRecordSeconds() + MAX_GROUPING_SECONDS));
             if (dueSeconds > nowSeconds) {
                 return dueSeconds;
             }

@@ -114,6 +114,15 @@ public final class LockState {
         return seconds;
     }
 
+    /** Returns the time of the newest record, or 0 if there is none. */
+    long getNewestRecordSeconds() {
+        long seconds = 0;
+        for (int index = 0; index < recordCount; index++) {
+            seconds = Math.max(seconds, get(index, TIME));
+        }
+        return seconds;
+    }
+
     int getRecordCount() {
         return recordCount;
     }

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.crypto.Hash;
@@ -64,6 +66,22 @@ class RecordTableTest {
         assertThat(source.findLock(keys.getFirst()).getRecordCount()).isZero();
         addRandomSpends(20_000);
         assertOffsets(source, _ -> true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 61", "5, 66", "50, 81"})
+    void delaysSettlementForNewerRecordsByAtMostTwentySeconds(long newerRecordSeconds, long expectedDueSeconds) {
+        LockKey key = keys.getFirst();
+        source.addSpend(new SpendRecord(Hash.createRandom(random), List.of(new SpendRecord.Range(key, 1, 0, 10))), 0);
+        source.addSpend(
+                new SpendRecord(Hash.createRandom(random), List.of(new SpendRecord.Range(key, 1, 10, 20))),
+                newerRecordSeconds);
+        List<LockKey> dueLocks = new ArrayList<>();
+
+        source.sweep(KeyRange.ALL, 0, expectedDueSeconds - 1, Integer.MAX_VALUE, dueLocks::add);
+        assertThat(dueLocks).isEmpty();
+        source.sweep(KeyRange.ALL, 0, expectedDueSeconds, Integer.MAX_VALUE, dueLocks::add);
+        assertThat(dueLocks).containsExactly(key);
     }
 
     @Test
