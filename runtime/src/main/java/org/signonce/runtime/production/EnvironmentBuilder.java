@@ -70,7 +70,7 @@ public final class EnvironmentBuilder {
 
     /**
      * Moves the sockets, TLS and decoding of incoming connections from the event loop to {@code ioThreadCount} threads. That
-     * pays for many small requests, and costs two thread switches for each large one.
+     * pays for many small requests, and costs two thread switches for each large one. It implies {@link #paceEventLoop}.
      */
     public EnvironmentBuilder setIoThreadCount(int ioThreadCount) {
         Arguments.requireNonNegative("ioThreadCount", ioThreadCount);

@@ -42,7 +42,10 @@ public final class InboundConnections {
     private final InputRecorder inputRecorder = new InputRecorder();
     private int openCount;
 
-    /** {@code acceptThread} must not do handshakes in bulk, or the kernel's accept queue overflows when all clients reconnect. */
+    /**
+     * Netty's epoll transport accepts one connection per poll. With many clients, {@code acceptThread} must therefore have no
+     * other work, or they time out in the accept queue and refill it for ever.
+     */
     InboundConnections(EventLoopGroup acceptThread, EventLoopGroup ioThreads, int maxCount) {
         this.acceptThread = acceptThread;
         this.ioThreads = ioThreads;

@@ -53,6 +53,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final NetworkId networkId;
     private final TlsContexts tlsContexts;
     private final EventLoop eventLoop;
+    private final EventLoopGroup acceptThread;
     private final EventLoopGroup ioThreads;
     private final InboundConnections inboundConnections;
     private final ForkJoinPool workers;
@@ -78,14 +79,19 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         this.stopCause = new IllegalStateException("environment %s is closed".formatted(name));
         this.eventLoop = new EventLoop(
                 name,
-                builder.pacesEventLoop ? PacedIoHandler.FACTORY : NettyChannels.createIoHandlerFactory(),
+                builder.pacesEventLoop || builder.ioThreadCount > 0
+                        ? PacedIoHandler.FACTORY
+                        : NettyChannels.createIoHandlerFactory(),
                 cause -> halt("uncaught exception", cause));
         this.ioThreads = builder.ioThreadCount == 0
                 ? eventLoop.getGroup()
                 : new MultiThreadIoEventLoopGroup(
                         builder.ioThreadCount, new DefaultThreadFactory(name + "-io", true), PacedIoHandler.FACTORY);
-        this.inboundConnections =
-                new InboundConnections(eventLoop.getGroup(), ioThreads, builder.maxInboundConnections);
+        this.acceptThread = builder.ioThreadCount == 0
+                ? eventLoop.getGroup()
+                : new MultiThreadIoEventLoopGroup(
+                        1, new DefaultThreadFactory(name + "-accept", true), NettyChannels.createIoHandlerFactory());
+        this.inboundConnections = new InboundConnections(acceptThread, ioThreads, builder.maxInboundConnections);
         this.workers =
                 new ForkJoinPool(builder.workerCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
         this.diskThreads = Executors.newCachedThreadPool(
@@ -305,9 +311,11 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private void terminate(boolean isHalt) {
         eventLoop
                 .stop()
-                .addListener(_ -> ioThreads
+                .addListener(_ -> acceptThread
                         .shutdownGracefully(0, 2, TimeUnit.SECONDS)
-                        .addListener(_ -> releaseResources(isHalt)));
+                        .addListener(_ -> ioThreads
+                                .shutdownGracefully(0, 2, TimeUnit.SECONDS)
+                                .addListener(_ -> releaseResources(isHalt))));
         pendingAborts.forEach(Runnable::run);
     }
 

@@ -55,6 +55,28 @@ class IoThreadsTest {
         }
     }
 
+    @Test
+    void shouldAcceptConnectionsWhileTheEventLoopIsBlocked() throws InterruptedException {
+        try (var fixture = new TransportFixture(/* ioThreadCount= */ 1)) {
+            var unblocked = new CompletableFuture<Boolean>();
+            fixture.server.<Boolean>await(onBlocked -> {
+                onBlocked.accept(true);
+                unblocked.join();
+            });
+            ProductionEnvironment client = fixture.createEnvironment(null);
+            ClientNetwork connections = client.createClientNetwork();
+
+            CompletableFuture<CallResult<byte[]>> reply = client.submit(
+                    callback -> connections.getNetwork().call(fixture.endpoint, ECHO, new byte[1], TIMEOUT, callback));
+            while (!reply.isDone() && !client.<Boolean>callOnLoop(() -> connections.isConnected(fixture.endpoint))) {
+                Thread.sleep(10);
+            }
+            unblocked.complete(true);
+
+            assertThat(reply.join().getOrThrow()).hasSize(1);
+        }
+    }
+
     /** Without I/O threads the request waits in the kernel, and with them in the event loop's task queue. */
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
