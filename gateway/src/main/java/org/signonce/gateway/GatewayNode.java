@@ -26,6 +26,7 @@ import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RetryResolver;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
+import org.signonce.gateway.settlement.ReleaseService;
 import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Committee;
@@ -147,6 +148,7 @@ public final class GatewayNode implements Node {
                 merchants,
                 groupState,
                 new RetryResolver(environment, ledger, recentSpends, certificates::getBacklogAgeMillis));
+        ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission);
         ReversalService reversalService = new ReversalService(
                 environment,
                 new ReversalService.Dependencies(
@@ -159,7 +161,8 @@ public final class GatewayNode implements Node {
                         completionOutbox,
                         admission,
                         recentSpends,
-                        merchants));
+                        merchants,
+                        releases));
         SettlementService settlements = new SettlementService(
                 environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService);
         components = new Components(
@@ -192,7 +195,8 @@ public final class GatewayNode implements Node {
         Outbox.refuseRetiredMethods(environment.getNetwork());
         receiver.start();
         directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
-        new GatewayRpcServer(environment, config, payments, reversalService, settlements, receiver.getTimeBound())
+        new GatewayRpcServer(
+                        environment, config, payments, reversalService, settlements, releases, receiver.getTimeBound())
                 .registerMethods();
         environment
                 .getMetrics()

@@ -237,7 +237,8 @@ class OperatorBehaviorTest {
         Payment second = payer.signConflict(first);
         Evidence evidence = Evidence.extract(fixture.keys.certify(first, 0), fixture.keys.certify(second, 0))
                 .getFirst();
-        SignedRoot root = evidence.secondVote().root();
+        var doubleVote = (Evidence.DoubleVote) evidence;
+        SignedRoot root = doubleVote.secondVote().root();
         Vote forgedVote = new SignedRoot(
                         root.operator(),
                         root.tree(),
@@ -248,7 +249,8 @@ class OperatorBehaviorTest {
         fixture.watchtowers
                 .getFirst()
                 .evidence
-                .add(new Evidence(evidence.firstSpend(), evidence.firstVote(), evidence.secondSpend(), forgedVote));
+                .add(new Evidence.DoubleVote(
+                        evidence.firstSpend(), evidence.firstVote(), doubleVote.secondSpend(), forgedVote));
         fixture.runBatches(1);
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
 

@@ -19,6 +19,7 @@ import org.signonce.guarantor.store.Checkpointer;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.RecordTable;
 import org.signonce.guarantor.vote.RecordService;
+import org.signonce.guarantor.vote.StatementService;
 import org.signonce.guarantor.vote.VoteService;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.crypto.SigningKey;
@@ -77,14 +78,15 @@ public final class GuarantorNode implements Node {
         LockStore store = LockStore.open(environment, directory.parameters().networkId());
         ReplicaSet replicas = new ReplicaSet(environment, config, store, self);
         new MemberService(environment, config, store, replicas).start();
-        SpendFollower follower =
-                new SpendFollower(environment, directory, operatorKey.getPublicKey(), store.getTable(), replicas);
-        follower.start();
         RecordFormatGate formatGate = new RecordFormatGate(environment, replicas);
+        SpendFollower follower = new SpendFollower(
+                environment, directory, operatorKey.getPublicKey(), store.getTable(), replicas, formatGate);
+        follower.start();
         formatGate.start();
         VoteService votes =
                 new VoteService(environment, config, directory, operatorKey, store, replicas, follower, formatGate);
         votes.start();
+        new StatementService(environment, directory, operatorKey, store, replicas, follower, votes::hasBacklog).start();
         new RecordService(environment.getNetwork(), store.getTable(), replicas).start();
         new ExpiryService(environment, config, directory, store, replicas, formatGate).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);

@@ -15,14 +15,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.CoinRelease;
+import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
@@ -34,6 +39,7 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -127,6 +133,39 @@ class AcquirerActivationTest {
         ledger.releasedMachines.clear();
         ledger.restartAll();
         assertThat(ledger.submit(signed).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void releasesAndTheirEvidenceAreRetryableUntilEveryPrimaryIsUpgraded() throws IOException {
+        loadDisks(1, true);
+        ledger.releasedMachines.add(ledger.getPrimary((ledger.getPartition(lock) % 2) + 1));
+        ledger.restartAll();
+        SignedSpend renewal = ledger.createSpend(
+                owner, new Payee.NewLock(ledger.createTerms(lock.owner(), 500)), lock.range(1000, 10));
+        List<Statement> statements = ledger.keys.operatorKeys.stream()
+                .map(key -> Statement.sign(
+                        ledger.keys.networkId,
+                        lock.range(1000, 10),
+                        List.of(new Statement.Entry(1000, 1010, Statement.RELEASED)),
+                        key))
+                .toList();
+        Evidence evidence =
+                Evidence.extract(ledger.certify(renewal), statements).getFirst();
+        List<Consumer<Consumer<CallResult<Decision>>>> calls = List.of(
+                callback -> ledger.client.submitReleases(
+                        List.of(new CoinRelease(0, lock.owner(), statements)),
+                        result -> callback.accept(result.map(List::getFirst))),
+                callback -> ledger.client.submitEvidence(evidence, callback),
+                callback -> ledger.client.submitOperation(
+                        ledger.client.signOperation(new Operation.Reverse(renewal.spend()), owner), callback));
+
+        assertThat(calls)
+                .allMatch(call -> ledger.tryCall(call) instanceof CallResult.Failure<Decision> failure
+                        && failure.code() == ErrorCode.UNAVAILABLE);
+
+        ledger.releasedMachines.clear();
+        ledger.restartAll();
+        assertThat(calls).noneMatch(call -> ledger.call(call).outcome().isRefusal());
     }
 
     /** A lost call keeps each batch unfinished for some seconds after partition 0 has opened the next. */

@@ -128,13 +128,13 @@ class EquivocationTest {
         Certificate disjoint = certify(10, 10, secondMerchant, 0);
         SigningKey stranger = ledger.keys.createKey();
 
-        assertThat(submitEvidence(new Evidence(
+        assertThat(submitEvidence(new Evidence.DoubleVote(
                         first.spend(),
                         first.votes().getFirst(),
                         disjoint.spend(),
                         disjoint.votes().getFirst())))
                 .isEqualTo(Outcome.INVALID_EVIDENCE);
-        assertThat(submitEvidence(new Evidence(
+        assertThat(submitEvidence(new Evidence.DoubleVote(
                         first.spend(), Vote.sign(ledger.keys.networkId, first.id(), stranger),
                         overlapping.spend(), Vote.sign(ledger.keys.networkId, overlapping.id(), stranger))))
                 .isEqualTo(Outcome.UNKNOWN_OPERATOR);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.signonce.client.ledger.MovementReader;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
@@ -141,6 +142,7 @@ final class ExportAudit {
                 bondTotal += amount;
             }
             case 13 -> applyPartialPayment(entry);
+            case 24 -> applyRelease(entry);
             case 32, 40 -> balances.merge(PublicKey.readFrom(entry), entry.readVarint(), Long::sum);
             case 33 -> {
                 Lock lock = Lock.readFrom(entry);
@@ -208,7 +210,22 @@ final class ExportAudit {
         }
     }
 
+    private void applyRelease(ByteReader entry) {
+        Hash lockId = Hash.readFrom(entry);
+        Committee.readId(entry);
+        entry.skip(PublicKey.BYTES);
+        IntervalSet coins = IntervalSet.readFrom(entry);
+        for (int index = 0; index < coins.getIntervalCount(); index++) {
+            debitLock(new Input(lockId, coins.getStart(index), coins.getEnd(index) - coins.getStart(index)));
+        }
+    }
+
     private void consumeRange(Hash spendId, Input range) {
+        debitLock(range);
+        paidAmounts.merge(spendId, range.amount(), Long::sum);
+    }
+
+    private void debitLock(Input range) {
         assertThat(overlapsSpentCoins(range))
                 .as("a coin of %s is paid twice", range)
                 .isFalse();
@@ -216,7 +233,6 @@ final class ExportAudit {
                 range.lockId(),
                 spentByLock.getOrDefault(range.lockId(), IntervalSet.EMPTY).add(range.offset(), range.end()));
         unspentByLock.merge(range.lockId(), -range.amount(), Long::sum);
-        paidAmounts.merge(spendId, range.amount(), Long::sum);
     }
 
     private boolean overlapsSpentCoins(Input range) {

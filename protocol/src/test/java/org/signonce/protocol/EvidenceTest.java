@@ -41,9 +41,9 @@ class EvidenceTest {
         SignedRoot root = second.votes().getFirst().root();
         Vote honest = first.votes().getFirst();
         Vote forged = new SignedRoot(honest.operator(), root.tree(), root.signature()).getVote(0);
-        assertThat(new Evidence(first.spend(), honest, second.spend(), forged).verify())
+        assertThat(new Evidence.DoubleVote(first.spend(), honest, second.spend(), forged).verify())
                 .isFalse();
-        assertThat(new Evidence(first.spend(), honest, second.spend(), root.getVote(0)).verify())
+        assertThat(new Evidence.DoubleVote(first.spend(), honest, second.spend(), root.getVote(0)).verify())
                 .isFalse();
     }
 }

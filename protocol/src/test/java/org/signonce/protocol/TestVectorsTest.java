@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
@@ -51,6 +52,7 @@ class TestVectorsTest {
         put("signed_lock_proof", signed.proof());
         put("compact_payment", new Payment(payment.signedSpend(), List.of(signed)));
         putCertificates(payment, network.createPayment(owner, lock, 700, 100));
+        putRelease(owner, payment);
 
         String text = actual.entrySet().stream().map(entry -> entry + "\n").reduce("", String::concat);
         Files.writeString(Path.of("target/test-vectors.properties"), text);
@@ -72,10 +74,31 @@ class TestVectorsTest {
         put("evidence", Evidence.extract(certificate, second).getFirst());
         put(
                 "evidence_of_two_operators",
-                new Evidence(
+                new Evidence.DoubleVote(
                         payment.spend(),
                         votes.getFirst(),
                         second.spend(),
                         second.votes().getLast()));
+    }
+
+    private void putRelease(SigningKey owner, Payment payment) {
+        var order = ReleaseOrder.sign(network.networkId, payment.locks().getFirst(), 200, 600, owner);
+        SigningKey operatorKey = network.operatorKeys.getFirst();
+        Vote vote = Vote.sign(network.networkId, payment.id(), operatorKey);
+        Statement denial = Statement.sign(
+                network.networkId,
+                order.range(),
+                List.of(new Statement.Entry(200, 800, Statement.RELEASED)),
+                operatorKey);
+        Statement holding = Statement.sign(
+                network.networkId,
+                order.range(),
+                List.of(new Statement.Entry(200, 280, Statement.RELEASED), new Statement.Entry(280, 730, payment.id())),
+                operatorKey);
+        put("release_order", order);
+        put("statement", denial);
+        put("statement_id", denial.computeId());
+        put("evidence_of_denied_vote", new Evidence.DeniedVote(payment.spend(), vote, denial));
+        put("evidence_without_denial", new Evidence.DeniedVote(payment.spend(), vote, holding));
     }
 }

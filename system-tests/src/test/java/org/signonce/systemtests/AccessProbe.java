@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.KeyRange;
@@ -18,6 +19,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
@@ -37,6 +39,8 @@ import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
 import org.signonce.protocol.api.guarantor.RecordQuery;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.ledger.FundsQuery;
@@ -124,9 +128,11 @@ final class AccessProbe implements AutoCloseable {
         for (Spend spend : List.of(guess, toSelf, asOwner)) {
             Payment forged = new Payment(new SignedSpend(spend, ownKey.sign(spend.id())), received.locks());
             submitForgery(forged);
+            requestRelease(forged);
             queryPayment(forged);
         }
         queryPayment(received);
+        requestRelease(received);
         queryAccount(guess.owner());
         queryAccount(guess.payee().key());
         queryLock();
@@ -164,7 +170,8 @@ final class AccessProbe implements AutoCloseable {
 
         Vote vote = Vote.sign(networkId, spend.id(), ownKey);
         byte[] bundle = new CertificateBundle(List.of(new Certificate(payment.signedSpend(), List.of(vote)))).encode();
-        var evidence = new Evidence(spend, vote, received.spend(), Vote.sign(networkId, received.id(), ownKey));
+        var evidence =
+                new Evidence.DoubleVote(spend, vote, received.spend(), Vote.sign(networkId, received.id(), ownKey));
         callMethod(LedgerMethods.SUBMIT_CERTIFICATES, bundle);
         callMethod(WatchtowerMethods.REPORT_VOTES, new VoteReport(true, bundle));
         callMethod(LedgerMethods.SUBMIT_EVIDENCE, evidence.encode());
@@ -179,6 +186,22 @@ final class AccessProbe implements AutoCloseable {
                                         spend.inputs().getFirst().lockId()))
                         .map(operation -> SignedOperation.sign(networkId, operation, 1, ownKey))
                         .toList()));
+    }
+
+    private void requestRelease(Payment payment) throws Exception {
+        Input range = payment.spend().inputs().getFirst();
+        var order = ReleaseOrder.sign(networkId, payment.locks().getFirst(), range.offset(), range.amount(), ownKey);
+        var reversed = new ReleaseRequest.ReversedPayment(
+                payment,
+                ReversalProof.signAll(networkId, List.of(payment.id()), ownKey).getFirst());
+        var statements = List.of(Statement.sign(networkId, range, List.of(), ownKey));
+        callMethod(GatewayMethods.RELEASE_COINS, List.of(order));
+        callMethod(GuarantorMethods.REQUEST_STATEMENTS, List.of(order, reversed));
+        callMethod(WatchtowerMethods.REPORT_STATEMENTS, statements);
+        callMethod(
+                LedgerMethods.SUBMIT_RELEASES,
+                CoinRelease.LIST_CODEC.encode(
+                        List.of(new CoinRelease(order.getCommitteeId(), order.getOwner(), statements))));
     }
 
     private void queryAccount(PublicKey account) throws Exception {
@@ -241,6 +264,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_REGISTRY_DETAILS, Empty.INSTANCE);
         callMethod(LedgerMethods.GET_POLICY, Empty.INSTANCE);
         callMethod(LedgerMethods.POLL_EVIDENCE, 0L);
+        callMethod(LedgerMethods.POLL_DOUBLE_VOTES, 0L);
         callMethod(
                 SpendFeedMethods.READ_SPEND_FEED,
                 new SpendFeedQuery(
@@ -249,6 +273,7 @@ final class AccessProbe implements AutoCloseable {
                         SpendFeedCursor.of(SpendFeedPosition.START)));
         callMethod(GatewayMethods.GET_TIME_BOUND, Empty.INSTANCE);
         callMethod(WatchtowerMethods.READ_FEED, new FeedQuery(FeedCursor.START, false, 0));
+        callMethod(WatchtowerMethods.READ_DOUBLE_VOTES, new FeedQuery(FeedCursor.START, false, 0));
     }
 
     /** Calls anonymously, and with a proof of {@code ownKey} and the received locks if the server demands a proof. */

@@ -112,7 +112,7 @@ class ConsoleTest {
     private static void submitEquivocation(Spend first, Spend second, int operatorIndex) throws Exception {
         NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
         SigningKey key = CLUSTER.getDeployment().readOperatorKey(operatorIndex);
-        var evidence = new Evidence(
+        var evidence = new Evidence.DoubleVote(
                 first, Vote.sign(networkId, first.id(), key), second, Vote.sign(networkId, second.id(), key));
         ProductionEnvironment reporter = CLUSTER.closeAfterTest(
                 ProductionEnvironment.builder("reporter", CLUSTER.getNetwork()).build());

@@ -115,7 +115,7 @@ class EvidenceCommandTest {
         byte[] flipped = HexFormat.of().parseHex(validHex);
         flipped[50] ^= 1;
         Vote vote = certificate.votes().getFirst();
-        byte[] sameSpendTwice = new Evidence(certificate.spend(), vote, certificate.spend(), vote).encode();
+        byte[] sameSpendTwice = new Evidence.DoubleVote(certificate.spend(), vote, certificate.spend(), vote).encode();
         for (byte[] forged : List.of(flipped, sameSpendTwice, new byte[] {1, 2})) {
             Path file = Files.writeString(
                     network.resolveSibling("forged.hex"),

@@ -478,7 +478,7 @@ class HttpApiTest {
                     paid.inputs(),
                     paid.payee(),
                     new PaymentId(1, 2, nonce));
-            var evidence = new Evidence(
+            var evidence = new Evidence.DoubleVote(
                     paid,
                     Vote.sign(networkId, paid.id(), operatorKey),
                     other,

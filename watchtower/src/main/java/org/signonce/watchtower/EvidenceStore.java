@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.api.watchtower.EvidenceId;
 import org.signonce.protocol.api.watchtower.FeedCursor;
@@ -35,7 +36,8 @@ final class EvidenceStore {
     private final List<Evidence> convictions = new ArrayList<>();
     private final Set<Poll> polls = new LinkedHashSet<>();
 
-    private record Poll(boolean convictionsOnly, int firstIndex, Responder<FeedPage> responder) {}
+    private record Poll(
+            boolean convictionsOnly, int firstIndex, Predicate<Evidence> filter, Responder<FeedPage> responder) {}
 
     EvidenceStore(Environment environment, NetworkId networkId, int maxEvidencePerOperator) {
         this.environment = environment;
@@ -64,11 +66,12 @@ final class EvidenceStore {
         log.awaitDurable(onDurable);
     }
 
-    void read(FeedQuery query, Responder<FeedPage> responder) {
+    /** The answer omits the entries that fail {@code filter}, and its cursor passes them. */
+    void read(FeedQuery query, Predicate<Evidence> filter, Responder<FeedPage> responder) {
         List<Evidence> entries = getEntries(query.convictionsOnly());
         FeedCursor cursor = query.cursor();
         boolean valid = cursor.feedId() == feedId && cursor.index() <= entries.size();
-        Poll poll = new Poll(query.convictionsOnly(), valid ? (int) cursor.index() : 0, responder);
+        Poll poll = new Poll(query.convictionsOnly(), valid ? (int) cursor.index() : 0, filter, responder);
         if (poll.firstIndex() < entries.size() || query.waitMillis() == 0) {
             respond(poll);
         } else if (polls.size() >= MAX_POLLS) {
@@ -120,7 +123,9 @@ final class EvidenceStore {
         int endIndex = Math.min(getEntries(poll.convictionsOnly()).size(), poll.firstIndex() + FeedPage.MAX_ENTRIES);
         poll.responder()
                 .respond(new FeedPage(
-                        getEntries(poll.convictionsOnly()).subList(poll.firstIndex(), endIndex),
+                        getEntries(poll.convictionsOnly()).subList(poll.firstIndex(), endIndex).stream()
+                                .filter(poll.filter())
+                                .toList(),
                         new FeedCursor(feedId, endIndex)));
     }
 }

@@ -6,13 +6,17 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.VoterScanner;
 import org.signonce.protocol.api.watchtower.VoteReport;
@@ -24,7 +28,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 
 /**
- * Finds operators that voted for two conflicting spends.
+ * Finds operators that voted for two conflicting spends, or for a spend that their statement denies.
  *
  * <p>A trusted source's spend enters the index unverified unless one of its voters seems to have voted for an overlapping
  * spend. Any other spend is verified first, enters with its valid votes only, and is then compared with every match.
@@ -124,6 +128,74 @@ final class OverlapDetector {
                 verified -> addVerified(source, conflictRefused, verified, onFinished));
     }
 
+    /** Indexes the entries of the valid {@code statements} like votes, and compares them with their operators' votes. */
+    void addStatements(ReportSource source, List<Statement> statements) {
+        long sizeBytes = statements.stream()
+                .mapToLong(statement -> statement.encode().length)
+                .sum();
+        Set<PublicKey> admitted = operators.getUnconvicted();
+        source.verifyingBytes += sizeBytes;
+        environment.offload(
+                () -> statements.stream()
+                        .filter(statement -> admitted.contains(statement.operator()) && statement.verify())
+                        .toList(),
+                verified -> {
+                    Map<Statement, List<VoteIndex.Match>> votesByStatement = new LinkedHashMap<>();
+                    verified.forEach(statement ->
+                            votesByStatement.computeIfAbsent(statement, _ -> indexStatement(source, statement)));
+                    environment.offload(() -> extractDeniedVotes(votesByStatement), evidence -> {
+                        evidence.forEach(evidenceListener);
+                        source.verifyingBytes -= sizeBytes;
+                    });
+                });
+    }
+
+    /** Adds the entries that the index lacks, and returns the votes that they may deny. */
+    private List<VoteIndex.Match> indexStatement(ReportSource source, Statement statement) {
+        var bundle = new VoteIndex.Bundle(statement.encode(), /* verified= */ true, source, /* isStatement= */ true);
+        long operatorMask = operators.getMask(statement.operator());
+        List<VoteIndex.Match> votes = new ArrayList<>();
+        for (int entryIndex = 0; entryIndex < statement.entries().size(); entryIndex++) {
+            Statement.Entry entry = statement.entries().get(entryIndex);
+            Input range = new Input(statement.range().lockId(), entry.start(), entry.end() - entry.start());
+            List<VoteIndex.Match> matches = new ArrayList<>();
+            index.collectMatches(range, entry.spendId(), operatorMask, matches);
+            if (matches.stream().noneMatch(match -> isSameEntry(match, statement.operator(), entry))) {
+                index.addRange(bundle, entryIndex, range, entry.spendId(), operatorMask);
+                matches.removeIf(match -> match.sameSpend() || match.bundle().isStatement());
+                votes.addAll(matches);
+            }
+        }
+        return votes;
+    }
+
+    private boolean isSameEntry(VoteIndex.Match match, PublicKey operator, Statement.Entry entry) {
+        if (!match.sameSpend() || !match.bundle().isStatement()) {
+            return false;
+        }
+        Statement stored = Statement.CODEC.decode(networkId, match.bundle().encoded());
+        return stored.operator().equals(operator)
+                && stored.entries().get(match.spendIndex()).equals(entry);
+    }
+
+    /** Returns at most one piece of evidence for each statement. */
+    private List<Evidence> extractDeniedVotes(Map<Statement, List<VoteIndex.Match>> votesByStatement) {
+        IdentityHashMap<byte[], List<Certificate>> decodedBundles = new IdentityHashMap<>();
+        List<Evidence> evidence = new ArrayList<>();
+        votesByStatement.forEach((statement, votes) -> votes.stream()
+                .flatMap(match -> findCertificate(match, decodedBundles).stream())
+                .flatMap(certificate -> Evidence.extract(certificate, List.of(statement)).stream())
+                .findFirst()
+                .ifPresent(evidence::add));
+        return evidence;
+    }
+
+    private Optional<Certificate> findCertificate(
+            VoteIndex.Match match, IdentityHashMap<byte[], List<Certificate>> decodedBundles) {
+        List<Certificate> stored = decodedBundles.computeIfAbsent(match.bundle().encoded(), this::decodeCertificates);
+        return match.spendIndex() < stored.size() ? Optional.of(stored.get(match.spendIndex())) : Optional.empty();
+    }
+
     private static boolean needsVerification(List<VoteIndex.Match> matches) {
         return !matches.isEmpty()
                 && (matches.size() > MAX_UNVERIFIED_REPEATS || !matches.stream().allMatch(VoteIndex.Match::sameSpend));
@@ -187,7 +259,10 @@ final class OverlapDetector {
         long verifiedMask = 0;
         int repeatCount = 0;
         for (VoteIndex.Match match : matches) {
-            if (match.sameSpend() && match.bundle().verified() && match.voterMask() != -1) {
+            if (match.sameSpend()
+                    && match.bundle().verified()
+                    && !match.bundle().isStatement()
+                    && match.voterMask() != -1) {
                 verifiedMask |= match.voterMask();
                 repeatCount++;
             }
@@ -204,10 +279,13 @@ final class OverlapDetector {
                 if (evidence.size() >= limit) {
                     break;
                 }
-                List<Certificate> stored =
-                        decodedBundles.computeIfAbsent(match.bundle().encoded(), this::decodeCertificates);
-                if (match.spendIndex() < stored.size()) {
-                    evidence.addAll(Evidence.extract(stored.get(match.spendIndex()), comparison.certificate()));
+                if (match.bundle().isStatement()) {
+                    Statement statement =
+                            Statement.CODEC.decode(networkId, match.bundle().encoded());
+                    evidence.addAll(Evidence.extract(comparison.certificate(), List.of(statement)));
+                } else {
+                    findCertificate(match, decodedBundles)
+                            .ifPresent(stored -> evidence.addAll(Evidence.extract(stored, comparison.certificate())));
                 }
             }
         }

@@ -27,8 +27,12 @@ final class VoteIndex {
     private static final int LOCATION = 2;
     private static final int BUNDLE_OVERHEAD_BYTES = 64;
 
-    /** A stored bundle. {@code verified} means that all of its votes are valid. */
-    record Bundle(byte[] encoded, boolean verified, ReportSource source) {}
+    /** A stored bundle of votes, or one statement. {@code verified} means that all of its signatures are valid. */
+    record Bundle(byte[] encoded, boolean verified, ReportSource source, boolean isStatement) {
+        Bundle(byte[] encoded, boolean verified, ReportSource source) {
+            this(encoded, verified, source, false);
+        }
+    }
 
     /** An entry that overlaps a queried spend and shares a voter bit with it. */
     record Match(Bundle bundle, int spendIndex, boolean sameSpend, long voterMask) {}
@@ -85,6 +89,13 @@ final class VoteIndex {
 
     /** Adds an entry for each input of the spend at {@code spendIndex}. A bundle's spends are added consecutively. */
     void add(Bundle bundle, int spendIndex, Spend spend, long voterMask) {
+        for (Input input : spend.inputs()) {
+            addRange(bundle, spendIndex, input, spend.id(), voterMask);
+        }
+    }
+
+    /** Like {@link #add}, for one input or one entry of a statement. */
+    void addRange(Bundle bundle, int spendIndex, Input range, Hash spendId, long voterMask) {
         Generation generation = getOpenGeneration(bundle.source());
         generation.lastTick = currentTick;
         List<@Nullable Bundle> bundles = generation.bundles;
@@ -92,36 +103,39 @@ final class VoteIndex {
             bundles.add(bundle);
             generation.charge(bundle.encoded().length + BUNDLE_OVERHEAD_BYTES);
         }
-        generation.charge((long) spend.inputs().size() * IntervalForest.NODE_BYTES);
-        for (Input input : spend.inputs()) {
-            int node = generation.ranges.insert(computeFingerprint(input.lockId()), input.offset(), input.end());
-            generation.ranges.set(node, VOTERS, voterMask);
-            generation.ranges.set(node, FINGERPRINT, computeFingerprint(spend.id()));
-            generation.ranges.set(node, LOCATION, (bundles.size() - 1L) << 32 | spendIndex);
-        }
+        generation.charge(IntervalForest.NODE_BYTES);
+        int node = generation.ranges.insert(computeFingerprint(range.lockId()), range.offset(), range.end());
+        generation.ranges.set(node, VOTERS, voterMask);
+        generation.ranges.set(node, FINGERPRINT, computeFingerprint(spendId));
+        generation.ranges.set(node, LOCATION, (bundles.size() - 1L) << 32 | spendIndex);
     }
 
     /** Returns each overlapping entry once per shared input. */
     List<Match> findMatches(Spend spend, long voterMask) {
         List<Match> matches = new ArrayList<>();
         for (Input input : spend.inputs()) {
-            long key = computeFingerprint(input.lockId());
-            for (Generation generation : generations) {
-                IntervalForest ranges = generation.ranges;
-                ranges.forEachOverlap(key, input.offset(), input.end(), node -> {
-                    long location = ranges.get(node, LOCATION);
-                    Bundle bundle = generation.bundles.get((int) (location >>> 32));
-                    if (bundle != null && (ranges.get(node, VOTERS) & voterMask) != 0) {
-                        matches.add(new Match(
-                                bundle,
-                                (int) location,
-                                ranges.get(node, FINGERPRINT) == computeFingerprint(spend.id()),
-                                ranges.get(node, VOTERS)));
-                    }
-                });
-            }
+            collectMatches(input, spend.id(), voterMask, matches);
         }
         return matches;
+    }
+
+    /** Adds the entries that overlap {@code range} to {@code matches}. */
+    void collectMatches(Input range, Hash spendId, long voterMask, List<Match> matches) {
+        long key = computeFingerprint(range.lockId());
+        for (Generation generation : generations) {
+            IntervalForest ranges = generation.ranges;
+            ranges.forEachOverlap(key, range.offset(), range.end(), node -> {
+                long location = ranges.get(node, LOCATION);
+                Bundle bundle = generation.bundles.get((int) (location >>> 32));
+                if (bundle != null && (ranges.get(node, VOTERS) & voterMask) != 0) {
+                    matches.add(new Match(
+                            bundle,
+                            (int) location,
+                            ranges.get(node, FINGERPRINT) == computeFingerprint(spendId),
+                            ranges.get(node, VOTERS)));
+                }
+            });
+        }
     }
 
     /** Closes the generations that are full or old, and drops those that may leave, oldest first. */

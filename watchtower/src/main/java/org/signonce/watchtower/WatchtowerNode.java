@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.watchtower.VoteReport;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.DecodeException;
@@ -24,7 +25,7 @@ import org.signonce.runtime.storage.Storage;
 
 /** Detects equivocation in the votes that gateways report, and publishes the evidence. */
 public final class WatchtowerNode implements Node {
-    /** The ledger has this fraction of the index, and so have all untrusted callers together. */
+    /** The ledger has this fraction of the index, and so have all untrusted callers together, and all statements. */
     private static final int PUBLIC_SHARE_DIVISOR = 16;
 
     private static final int MAX_VERIFYING_SUBMISSIONS = 64;
@@ -35,6 +36,10 @@ public final class WatchtowerNode implements Node {
     private final OperatorTable operators = new OperatorTable();
     private final Map<String, ReportSource> trustedSources = new LinkedHashMap<>();
     private final ReportSource publicSource;
+
+    /** Any owner can cause statements, so they take no space from votes. */
+    private final ReportSource statementSource;
+
     private final VoteIndex index;
     private final LedgerLink ledger;
     private final OverlapDetector detector;
@@ -50,12 +55,13 @@ public final class WatchtowerNode implements Node {
         long indexBytes = Math.min(config.maxIndexBytes(), Runtime.getRuntime().maxMemory() / 4 * 3);
         long publicBytes = indexBytes / PUBLIC_SHARE_DIVISOR;
         this.publicSource = new ReportSource("public", publicBytes);
+        this.statementSource = new ReportSource("statements", publicBytes);
         List<String> acquirers = directory.gatewayGroups().stream()
                 .map(group -> group.members().getFirst().organization())
                 .distinct()
                 .toList();
         for (String acquirer : acquirers) {
-            long acquirerBytes = (indexBytes - 2 * publicBytes) / acquirers.size();
+            long acquirerBytes = (indexBytes - 3 * publicBytes) / acquirers.size();
             trustedSources.put(acquirer, new ReportSource(acquirer, acquirerBytes));
         }
         for (NetworkDirectory.LedgerPartition partition : directory.ledgerPartitions()) {
@@ -85,7 +91,12 @@ public final class WatchtowerNode implements Node {
 
         Network network = environment.getNetwork();
         network.register(WatchtowerMethods.REPORT_VOTES, this::handleReport);
-        network.register(WatchtowerMethods.READ_FEED, (_, query, responder) -> openedFeed.read(query, responder));
+        network.register(
+                WatchtowerMethods.READ_FEED, (_, query, responder) -> openedFeed.read(query, _ -> true, responder));
+        network.register(
+                WatchtowerMethods.READ_DOUBLE_VOTES,
+                (_, query, responder) -> openedFeed.read(query, Evidence.DoubleVote.class::isInstance, responder));
+        network.register(WatchtowerMethods.REPORT_STATEMENTS, this::handleStatements);
         network.register(
                 WatchtowerMethods.SUBMIT_EVIDENCE, (_, evidence, responder) -> handleEvidence(evidence, responder));
 
@@ -135,6 +146,17 @@ public final class WatchtowerNode implements Node {
             responder.respond(Empty.INSTANCE);
         } catch (DecodeException exception) {
             responder.fail(ErrorCode.MALFORMED, "invalid certificate bundle: " + exception.getMessage());
+        }
+    }
+
+    private void handleStatements(Caller caller, List<Statement> statements, Responder<Empty> responder) {
+        if (!trustedSources.containsKey(caller.organization())) {
+            responder.fail(ErrorCode.INVALID_ARGUMENT, "only gateways and the ledger report statements");
+        } else if (statementSource.hasCapacity()) {
+            detector.addStatements(statementSource, statements);
+            responder.respond(Empty.INSTANCE);
+        } else {
+            refuseReport(statementSource, responder);
         }
     }
 
@@ -196,6 +218,7 @@ public final class WatchtowerNode implements Node {
 
     private long getIndexedBytes() {
         return publicSource.indexedBytes
+                + statementSource.indexedBytes
                 + trustedSources.values().stream()
                         .mapToLong(source -> source.indexedBytes)
                         .sum();

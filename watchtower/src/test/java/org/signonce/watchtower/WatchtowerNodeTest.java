@@ -249,7 +249,7 @@ class WatchtowerNodeTest {
                 pair(first, certify(100, 1, 0)),
                 pair(first, certify(0, 100, 1)),
                 pair(first, forge(third, 0)),
-                new Evidence(
+                new Evidence.DoubleVote(
                         first.spend(),
                         Vote.sign(network.networkId, first.id(), outsider),
                         second.spend(),
@@ -332,7 +332,7 @@ class WatchtowerNodeTest {
     }
 
     private static Evidence pair(Certificate first, Certificate second) {
-        return new Evidence(
+        return new Evidence.DoubleVote(
                 first.spend(),
                 first.votes().getFirst(),
                 second.spend(),

@@ -14,6 +14,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
  * field is derived from it.
  *
  * @param organization the operator's name in the network directory, or null if it is not listed there
+ * @param secondSpendId for the kind {@code denied_vote}, the ID of the statement
  */
 record EvidenceEntry(
         PublicKey operator,
@@ -21,6 +22,7 @@ record EvidenceEntry(
         PublicKey owner,
         Hash firstSpendId,
         Hash secondSpendId,
+        String kind,
         String evidence) {
     static EvidenceEntry of(Evidence evidence, @Nullable NetworkDirectory network) {
         String organization = network == null
@@ -33,18 +35,20 @@ record EvidenceEntry(
                 organization,
                 evidence.firstSpend().owner(),
                 evidence.firstSpend().id(),
-                evidence.secondSpend().id(),
+                evidence.getSecondId(),
+                evidence instanceof Evidence.DoubleVote ? "double_vote" : "denied_vote",
                 HexFormat.of().formatHex(evidence.encode()));
     }
 
     static String formatTable(List<EvidenceEntry> entries) {
-        TextTable table = new TextTable("operator", "organization", "first spend", "second spend");
+        TextTable table = new TextTable("operator", "organization", "first spend", "second spend or statement", "kind");
         for (EvidenceEntry entry : entries) {
             table.addRow(
                     entry.operator(),
                     entry.organization() == null ? "-" : entry.organization(),
                     entry.firstSpendId().toString().substring(0, 16),
-                    entry.secondSpendId().toString().substring(0, 16));
+                    entry.secondSpendId().toString().substring(0, 16),
+                    entry.kind());
         }
         return table.toString();
     }

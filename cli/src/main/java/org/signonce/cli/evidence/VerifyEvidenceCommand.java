@@ -62,7 +62,7 @@ final class VerifyEvidenceCommand implements Callable<Integer> {
         }
         output.printResult(
                 new Verified(networkId, entries),
-                "%sValid: in network %s each operator above voted for both conflicting spends."
+                "%sValid: in network %s each operator above voted for both conflicting spends, or for a spend that its statement denies."
                         .formatted(EvidenceEntry.formatTable(entries), networkId));
         return ExitCode.OK;
     }
@@ -84,9 +84,16 @@ final class VerifyEvidenceCommand implements Callable<Integer> {
             if (evidence.verify()) {
                 return evidence;
             }
-            reason = evidence.firstSpend().conflictsWith(evidence.secondSpend())
-                    ? "the votes are not valid signatures of one operator"
-                    : "the spends do not conflict";
+            reason = switch (evidence) {
+                case Evidence.DoubleVote _ ->
+                    evidence.isContradiction()
+                            ? "the votes are not valid signatures of one operator"
+                            : "the spends do not conflict";
+                case Evidence.DeniedVote _ ->
+                    evidence.isContradiction()
+                            ? "the vote and the statement are not valid signatures of one operator"
+                            : "the statement does not deny the spend";
+            };
         } catch (DecodeException | IllegalArgumentException exception) {
             reason = "it is malformed: " + exception.getMessage();
         }

@@ -175,7 +175,7 @@ final class ClusterMonitor implements AutoCloseable {
                                 ledger.getOperatorName(evidence.operator()),
                                 evidence.firstSpend().owner(),
                                 evidence.firstSpend().id(),
-                                evidence.secondSpend().id()))
+                                evidence.getSecondId()))
                         .toList(),
                 ledger.getRecentPayments());
     }

@@ -82,7 +82,7 @@ final class EvidenceStream {
                 evidence.operator(),
                 evidence.firstSpend().owner(),
                 evidence.firstSpend().id(),
-                evidence.secondSpend().id(),
+                evidence.getSecondId(),
                 HexFormat.of().formatHex(evidence.encode()));
         String data = new String(Exchange.encodeJson(view), StandardCharsets.UTF_8);
         lastSequence++;

@@ -7,6 +7,7 @@ import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.settlement.ReleaseService;
 import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.RefusalCode;
@@ -27,6 +28,7 @@ public final class GatewayRpcServer {
     private final PaymentService payments;
     private final ReversalService reversals;
     private final SettlementService settlements;
+    private final ReleaseService releases;
     private final LedgerTimeBound timeBound;
 
     public GatewayRpcServer(
@@ -35,12 +37,14 @@ public final class GatewayRpcServer {
             PaymentService payments,
             ReversalService reversals,
             SettlementService settlements,
+            ReleaseService releases,
             LedgerTimeBound timeBound) {
         this.environment = environment;
         this.replyLinger = Duration.ofMillis(config.replyLingerMillis());
         this.payments = payments;
         this.reversals = reversals;
         this.settlements = settlements;
+        this.releases = releases;
         this.timeBound = timeBound;
     }
 
@@ -65,6 +69,10 @@ public final class GatewayRpcServer {
                 GatewayMethods.COMPLETE_SPENDS,
                 (caller, requests, responder) ->
                         reversals.completeSpends(caller.connectionId(), requests, responder::respond));
+        network.register(
+                GatewayMethods.RELEASE_COINS,
+                (caller, orders, responder) ->
+                        releases.releaseCoins(caller.connectionId(), orders, responder::respond));
         network.register(
                 GatewayMethods.REFUND_PAYMENTS,
                 (_, requests, responder) -> settlements.refundPayments(requests, responder::respond));

@@ -73,6 +73,7 @@ public final class CertificateSubmitter implements Outbox.Processor {
             case UNKNOWN_COMMITTEE, UNKNOWN_LOCK, UNKNOWN_OPERATOR, WRONG_PARTITION -> false;
             // These answer operations, and say nothing about a certificate.
             case APPLIED,
+                    PARTLY_APPLIED,
                     VOIDED,
                     REFUND_DUE,
                     UNAUTHORIZED,

@@ -14,13 +14,14 @@ import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.ReversalStatus;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.CallResult;
 
-/** One attempt to mark reversed spends of one committee at its guarantors, and to store their certificates. */
+/** One attempt to mark reversed spends of one committee at its guarantors, and to certify or release their coins. */
 final class CompletionRound {
     private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -39,13 +40,14 @@ final class CompletionRound {
             Receiver receiver,
             LedgerClient ledger,
             LockFetcher locks,
-            CertificateStore certificates) {
+            CertificateStore certificates,
+            ReleaseService releases) {
         Counter getAbandonedCounter(RefusalCode reason) {
             return environment
                     .getMetrics()
                     .getCounter(
                             "signonce_gateway_abandoned_completions_total",
-                            "Reversed spends that got no quorum; their ranges return at the fallback time.",
+                            "Reversed spends with neither a quorum nor a release, which are left to their wallets.",
                             "code",
                             reason.getExternalName());
         }
@@ -157,15 +159,29 @@ final class CompletionRound {
     private void handleRefusal(CollectionResult.Refused<RoundRequest> refused) {
         RoundRequest request = refused.request();
         Reversal reversal = request.item.reversal;
-        if (refused.code().isRetryable() && (request.needsCertificate || !reversal.isMarked())) {
-            Obstacle.Kind kind = refused.finalRefusalCount() > 0 ? Obstacle.Kind.CONTESTED : Obstacle.Kind.OPERATORS;
-            listener.onResult(reversal, new Obstacle(kind, refused.answeredMembers()));
-            return;
+        Obstacle obstacle = new Obstacle(
+                refused.finalRefusalCount() > 0 ? Obstacle.Kind.CONTESTED : Obstacle.Kind.OPERATORS,
+                refused.answeredMembers());
+        boolean isRetryable = refused.code().isRetryable();
+        if (request.needsCertificate
+                && refused.finalRefusalCount() > 0
+                && (isRetryable || refused.code() == RefusalCode.CONFLICT)) {
+            context.releases.releasePayment(
+                    new ReleaseRequest.ReversedPayment(request.payment, request.proof), outcome -> {
+                        boolean needsRound = switch (outcome) {
+                            case HELD, UNAVAILABLE -> true;
+                            case CONSUMED, INVALID, LOCK_CLOSED -> isRetryable && !reversal.isMarked();
+                        };
+                        listener.onResult(reversal, needsRound ? obstacle : null);
+                    });
+        } else if (isRetryable && (request.needsCertificate || !reversal.isMarked())) {
+            listener.onResult(reversal, obstacle);
+        } else {
+            if (request.needsCertificate) {
+                context.getAbandonedCounter(refused.code()).increment();
+            }
+            listener.onResult(reversal, null);
         }
-        if (request.needsCertificate) {
-            context.getAbandonedCounter(refused.code()).increment();
-        }
-        listener.onResult(reversal, null);
     }
 
     /** One spend of the round. */

@@ -42,6 +42,7 @@ final class LedgerOutcomes {
                     RETURNED,
                     CLAIMED,
                     CLAIM_VOIDED,
+                    PARTLY_APPLIED,
                     INVALID_SIGNATURE,
                     INSUFFICIENT_VOTES,
                     WRONG_PARTITION,

@@ -20,7 +20,7 @@ record Obstacle(Kind kind, MemberSet answeredMembers) {
         PROOFS,
         /** Too few operators answered, and none refused. */
         OPERATORS,
-        /** Too few operators answered, and some refused, so a quorum may never form. */
+        /** Some operators refused, and the coins have neither a quorum nor a release, or the marks are incomplete. */
         CONTESTED,
         /** The certificate did not become durable. */
         PEERS

@@ -58,7 +58,8 @@ public final class ReversalService {
             Outbox completionOutbox,
             AdmissionControl admission,
             RecentSpends recentSpends,
-            MerchantRegistry merchants) {}
+            MerchantRegistry merchants,
+            ReleaseService releases) {}
 
     public ReversalService(Environment environment, Dependencies dependencies) {
         this.environment = environment;
@@ -69,7 +70,8 @@ public final class ReversalService {
                 dependencies.receiver,
                 dependencies.ledger,
                 new LockFetcher(dependencies.ledger),
-                dependencies.certificates);
+                dependencies.certificates,
+                dependencies.releases);
         this.completer = new SpendCompleter(
                 dependencies.networkId, roundContext, dependencies.completionOutbox, dependencies.admission, table);
         this.submitter = new ReversalSubmitter(environment, dependencies, table, completer);

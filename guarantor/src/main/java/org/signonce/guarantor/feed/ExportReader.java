@@ -4,16 +4,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.SettledRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -22,6 +29,7 @@ import org.signonce.runtime.rpc.CallResult;
 /** Extracts the spent coins of one key range from the exports of one ledger partition's sealed batches. */
 final class ExportReader {
     private static final int SPEND_ENTRY_TAG = 1;
+    private static final int RELEASE_ENTRY_TAG = 24;
 
     /**
      * @param ranges their fallback times are upper bounds
@@ -80,7 +88,11 @@ final class ExportReader {
         List<SettledRange> ranges = new ArrayList<>();
         while (entries.getRemaining() > 0) {
             ByteReader entry = new ByteReader(parameters.networkId(), entries.readBytes("entry", Integer.MAX_VALUE));
-            if (entry.readByte() != SPEND_ENTRY_TAG) {
+            int tag = entry.readByte();
+            if (tag == RELEASE_ENTRY_TAG) {
+                ranges.addAll(readReleasedRanges(entry, committeeIds, maxFallbackTimeMillis));
+            }
+            if (tag != SPEND_ENTRY_TAG) {
                 continue;
             }
             // The outcome and the voter mask precede the spend.
@@ -98,5 +110,21 @@ final class ExportReader {
             }
         }
         return ranges;
+    }
+
+    private List<SettledRange> readReleasedRanges(
+            ByteReader entry, List<Integer> committeeIds, long maxFallbackTimeMillis) {
+        Hash lockId = Hash.readFrom(entry);
+        int committeeId = Committee.readId(entry);
+        long partitionKey = PartitionKey.compute(parameters.networkId(), committeeId, PublicKey.readFrom(entry));
+        if (!committeeIds.contains(committeeId) || !keys.contains(partitionKey)) {
+            return List.of();
+        }
+        LockReference lock = new LockReference(partitionKey, lockId.word0(), lockId.word1());
+        IntervalSet coins = IntervalSet.readFrom(entry);
+        return IntStream.range(0, coins.getIntervalCount())
+                .mapToObj(index -> new SettledRange(
+                        Statement.RELEASED, lock, maxFallbackTimeMillis, coins.getStart(index), coins.getEnd(index)))
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.ReleasedRecords;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.api.ledger.SettledRange;
@@ -222,10 +223,21 @@ final class PartitionFollower {
         }
         long timeSeconds = LockStore.getTimeSeconds(environment);
         context.table().prefetchLocks(spends);
-        spends.forEach(spend -> context.table().addSpend(spend, timeSeconds));
+        List<SpendRecord> records = new ArrayList<>(spends.size());
+        for (SpendRecord spend : spends) {
+            for (SpendRecord consumed : ReleasedRecords.createConsumedRecords(
+                    context.table(),
+                    spend.ranges().getFirst(),
+                    spend.spendId(),
+                    context.formatGate().isEnabled())) {
+                context.table().addSpend(consumed, timeSeconds);
+                records.add(consumed);
+            }
+        }
         context.recordCounter().add(spends.size());
         List<SettledRange> remaining = ranges.subList(rangeCount, ranges.size());
-        primary.writeWithoutVote(spends, remaining.isEmpty() ? onReplicated : () -> addRanges(remaining, onReplicated));
+        primary.writeWithoutVote(
+                records, remaining.isEmpty() ? onReplicated : () -> addRanges(remaining, onReplicated));
     }
 
     private static LockKey getLockKey(SettledRange range) {

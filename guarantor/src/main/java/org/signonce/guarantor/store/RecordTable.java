@@ -108,11 +108,16 @@ public final class RecordTable {
         return null;
     }
 
-    /** Returns whether the record of the first range of {@code spend} has the mark bit. */
+    /** Returns whether a record of {@code spend} has the mark bit. */
     boolean hasMarkBit(SpendRecord spend) {
-        SpendRecord.Range range = spend.ranges().getFirst();
-        LockState state = findLock(range.lock(), range.start());
-        return state != null && state.isMarked(range.start(), range.end(), spend.spendId());
+        for (int index = 0; index < spend.ranges().size(); index++) {
+            SpendRecord.Range range = spend.ranges().get(index);
+            LockState state = findLock(range.lock(), range.start());
+            if (state != null && state.isMarked(range.start(), range.end(), spend.spendId())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the fallback time of a lock, or {@code defaultMillis} if it has no record. */

@@ -82,6 +82,10 @@ final class ValidationQueue {
         startBatches();
     }
 
+    boolean hasBacklog() {
+        return queuedSpendCount >= TARGET_BATCH_SPENDS;
+    }
+
     private void startBatches() {
         while (!clients.isEmpty()
                 && runningBatchCount < config.validationParallelism()

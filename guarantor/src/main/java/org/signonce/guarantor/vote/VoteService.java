@@ -9,11 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.feed.SpendFollower;
-import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.member.RecordFormatGate;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
@@ -21,7 +19,6 @@ import org.signonce.guarantor.store.LockState;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.ReversalMarks;
 import org.signonce.guarantor.store.SpendRecord;
-import org.signonce.protocol.Committee;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
@@ -57,7 +54,7 @@ public final class VoteService {
     private final SpendFollower follower;
     private final ValidationQueue validationQueue;
     private final RecordFormatGate formatGate;
-    private final Set<Integer> foreignCommitteeIds;
+    private final LockAdmission admission;
     private final Counter voteCounter;
     private final Map<RefusalCode, Counter> refusalCounters = new EnumMap<>(RefusalCode.class);
     private final Histogram requestSpends;
@@ -111,11 +108,7 @@ public final class VoteService {
         this.follower = follower;
         this.validationQueue = new ValidationQueue(environment, config, parameters);
         this.formatGate = formatGate;
-        // A committee that is registered later is served: a vote for another committee's lock counts for nothing.
-        this.foreignCommitteeIds = directory.committees().stream()
-                .filter(committee -> !committee.operators().contains(operatorKey.getPublicKey()))
-                .map(Committee::id)
-                .collect(Collectors.toSet());
+        this.admission = new LockAdmission(directory, operatorKey.getPublicKey(), store);
         Metrics metrics = environment.getMetrics();
         this.voteCounter = metrics.getCounter("signonce_guarantor_votes_total", "Votes cast.");
         this.requestSpends = metrics.getHistogram("signonce_guarantor_request_spends", "Spends in one vote request.");
@@ -132,6 +125,11 @@ public final class VoteService {
 
     public void stop() {
         stopped = true;
+    }
+
+    /** Returns whether a full batch of spends awaits validation. */
+    public boolean hasBacklog() {
+        return validationQueue.hasBacklog();
     }
 
     public boolean isIdle() {
@@ -172,7 +170,8 @@ public final class VoteService {
             long[] lockNumbers = provenNumbers == null ? readLockNumbers(payment) : provenNumbers;
             RefusalCode refusal = isSuspended.test(payment.spend().committeeId())
                     ? RefusalCode.UNAVAILABLE
-                    : checkAdmission(primary.getConfiguration(), payment, lockNumbers);
+                    : admission.checkShard(
+                            primary.getConfiguration(), payment.spend().partitionKey(), lockNumbers);
             pending.lockNumbers()[index] = lockNumbers;
             pending.refuse(index, refusal);
             if (refusal == null) {
@@ -210,24 +209,6 @@ public final class VoteService {
         return null;
     }
 
-    private @Nullable RefusalCode checkAdmission(ShardConfiguration shard, Payment payment, long[] lockNumbers) {
-        if (!shard.range().contains(payment.spend().partitionKey())) {
-            return RefusalCode.WRONG_SHARD;
-        }
-        if (foreignCommitteeIds.contains(payment.spend().committeeId())) {
-            return RefusalCode.UNKNOWN_COMMITTEE;
-        }
-        if (lockNumbers.length == 0) {
-            return RefusalCode.PROOF_REQUIRED;
-        }
-        for (long lockNumber : lockNumbers) {
-            if (LockNumber.getCreationHeight(lockNumber) < shard.minLockHeight()) {
-                return RefusalCode.LOCK_EXPIRED;
-            }
-        }
-        return null;
-    }
-
     /**
      * Returns the numbers of the locks of {@code spend} if this process has verified a proof of each, otherwise null.
      * Records alone do not replace a proof, because they may be the remains of a closed lock.
@@ -259,7 +240,6 @@ public final class VoteService {
         }
         store.getTable().prefetchLocks(pending.spends());
         long timeSeconds = LockStore.getTimeSeconds(environment);
-        long minFallbackTimeMillis = store.getFloorMillis() + parameters.getSettlementMarginMillis();
         List<SpendRecord> spends = new ArrayList<>();
         Set<SpendRecord> refusingRecords = new LinkedHashSet<>();
         int[] validIndexes = pending.getCandidateIndexes();
@@ -270,10 +250,10 @@ public final class VoteService {
                 pending.refuse(index, RefusalCode.REVERSED);
                 continue;
             }
-            pending.refusals()[index] = payment.getEarliestFallbackTimeMillis() < minFallbackTimeMillis
+            pending.refusals()[index] = admission.isExpired(payment.getEarliestFallbackTimeMillis())
                     ? new VoteRefusal(index, RefusalCode.LOCK_EXPIRED, null)
                     : findConflict(index, spend);
-            if (pending.refusals()[index] == null && isAnyLockClosed(pending.lockNumbers()[index])) {
+            if (pending.refusals()[index] == null && admission.isAnyLockClosed(pending.lockNumbers()[index])) {
                 pending.refuse(index, RefusalCode.CONFLICT);
             }
             if (pending.isReversed()) {
@@ -334,15 +314,6 @@ public final class VoteService {
                                 LockStore.getTimeSeconds(environment));
             }
         }
-    }
-
-    private boolean isAnyLockClosed(long[] lockNumbers) {
-        for (long lockNumber : lockNumbers) {
-            if (store.getTable().isClosed(lockNumber)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private @Nullable VoteRefusal findConflict(int index, SpendRecord spend) {

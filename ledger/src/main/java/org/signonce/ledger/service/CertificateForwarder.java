@@ -7,13 +7,14 @@ import java.util.TreeMap;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 
 /**
- * Reports to the watchtowers the certificates that no gateway submitted, and so none has reported. A watchtower then
+ * Reports to the watchtowers the certificates and statements that no gateway submitted, and so none has reported. A watchtower then
  * finds a later conflict by itself, while this partition or its mirror is down.
  */
 final class CertificateForwarder {
@@ -47,6 +48,10 @@ final class CertificateForwarder {
         }
         certificatesByGroup.forEach((group, selected) -> environment.offload(
                 () -> encodeValidVotes(selected), bundle -> watchtowers.reportVotes(group, bundle)));
+    }
+
+    void forwardStatements(List<CoinRelease> releases) {
+        watchtowers.reportStatements(releases);
     }
 
     /** Invalid votes would let a submitter fill the ledger's share of the watchtowers' memory. */

@@ -13,6 +13,7 @@ import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.BatchArchive;
 import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.store.HistoryLoader;
+import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -63,6 +64,7 @@ public final class QueryService {
     private final MigrationPacer migrationPacer = new MigrationPacer();
     private final LongPolls statusPolls;
     private final LongPolls evidencePolls;
+    private final LongPolls doubleVotePolls;
     private final Counter overloadCounter;
 
     public QueryService(Environment environment, Partition partition, SubmissionQueue submissions) {
@@ -78,6 +80,8 @@ public final class QueryService {
                 environment, () -> partition.getView().getArchive().getSealedHeight());
         evidencePolls = new LongPolls(
                 environment, () -> partition.getView().getEvidenceFeed().getSize() - 1L);
+        doubleVotePolls = new LongPolls(
+                environment, () -> partition.getView().getEvidenceFeed().getDoubleVoteCount() - 1L);
         overloadCounter = environment
                 .getMetrics()
                 .getCounter(
@@ -89,6 +93,7 @@ public final class QueryService {
         partition.setChangeListener(() -> {
             statusPolls.wakeSatisfied();
             evidencePolls.wakeSatisfied();
+            doubleVotePolls.wakeSatisfied();
         });
         // Receivers need the time to keep accepting, so it bypasses the query limits.
         environment.getNetwork().register(LedgerMethods.GET_TIME, (_, nonce, responder) -> sendTime(nonce, responder));
@@ -143,15 +148,20 @@ public final class QueryService {
                         height,
                         () -> reply.accept(new CallResult.Success<>(
                                 partition.getView().getStatus(submissions.getBacklogBytes())))));
+        serveEvidence(LedgerMethods.POLL_EVIDENCE, evidencePolls, /* isDoubleVotesOnly= */ false);
+        serveEvidence(LedgerMethods.POLL_DOUBLE_VOTES, doubleVotePolls, /* isDoubleVotesOnly= */ true);
+    }
+
+    private void serveEvidence(Method<Long, List<Evidence>> method, LongPolls polls, boolean isDoubleVotesOnly) {
         serveAsync(
-                LedgerMethods.POLL_EVIDENCE,
-                (firstIndex, reply) -> evidencePolls.await(
+                method,
+                (firstIndex, reply) -> polls.await(
                         firstIndex,
                         () -> loader.query(
                                 () -> new CallResult.Success<>(partition
                                         .getView()
                                         .getEvidenceFeed()
-                                        .read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS)),
+                                        .read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS, isDoubleVotesOnly)),
                                 reply)));
     }
 

@@ -112,6 +112,11 @@ public final class SubmissionService {
             verifyAlone(submission, bytes -> verifier.verifyOperations(bytes, isVersion2Scheduled));
         });
         serve(LedgerMethods.SUBMIT_EVIDENCE, submission -> verifyAlone(submission, verifier::verifyEvidence));
+        serve(LedgerMethods.SUBMIT_RELEASES, submission -> {
+            Map<Integer, Committee> committeesById =
+                    partition.getView().getRegistry().getCommitteesById();
+            verifyAlone(submission, bytes -> verifier.verifyReleases(bytes, committeesById));
+        });
     }
 
     private void serve(Method<byte[], Receipt> method, Consumer<Submission> onAdmitted) {
@@ -228,7 +233,9 @@ public final class SubmissionService {
             switch (result) {
                 case CallResult.Success<List<Decision>>(List<Decision> applied) -> {
                     List<Decision> decisions = mergeDecisions(verified, applied.iterator());
-                    if (!submission.isFromAcquirer()) {
+                    if (!submission.isFromAcquirer() && verified.command() instanceof Command.ReleaseCoins release) {
+                        forwarder.forwardStatements(release.releases());
+                    } else if (!submission.isFromAcquirer()) {
                         forwarder.forward(
                                 verified.certificates(),
                                 decisions,
@@ -265,10 +272,8 @@ public final class SubmissionService {
             Consumer<CallResult<List<Decision>>> callback) {
         switch (command) {
             case null -> callback.accept(new CallResult.Success<>(List.of()));
-            case Command.RunOperations run
-            when run.operations().stream()
-                    .map(SignedOperation::operation)
-                    .anyMatch(partition.getState()::awaitsRules) ->
+            case Command submitted
+            when partition.getState().awaitsRules(submitted) ->
                 callback.accept(
                         new CallResult.Failure<>(
                                 ErrorCode.UNAVAILABLE,

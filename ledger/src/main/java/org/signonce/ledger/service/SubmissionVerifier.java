@@ -2,24 +2,29 @@ package org.signonce.ledger.service;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.Command;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SignatureBatch;
 
 /** Decodes a submission and checks everything that needs no state. Thread-safe. */
@@ -121,6 +126,42 @@ final class SubmissionVerifier {
             }
         }
         return new Verified(new Command.RunOperations(accepted), refusals);
+    }
+
+    Verified verifyReleases(byte[] submission, Map<Integer, Committee> committeesById) {
+        List<CoinRelease> releases = CoinRelease.LIST_CODEC.decode(networkId, submission);
+        @Nullable Outcome[] refusals = new Outcome[releases.size()];
+        List<CoinRelease> accepted = new ArrayList<>();
+        for (int index = 0; index < refusals.length; index++) {
+            CoinRelease release = releases.get(index);
+            Committee committee = committeesById.get(release.committeeId());
+            if (routing.getLockPartition(release.committeeId(), release.owner()) != partition) {
+                refusals[index] = Outcome.WRONG_PARTITION;
+            } else if (committee == null) {
+                refusals[index] = Outcome.UNKNOWN_COMMITTEE;
+            } else {
+                List<Statement> statements = selectStatements(release, committee);
+                if (statements.size() < committee.threshold()) {
+                    refusals[index] = Outcome.INSUFFICIENT_VOTES;
+                } else {
+                    accepted.add(new CoinRelease(committee.id(), release.owner(), statements));
+                }
+            }
+        }
+        return new Verified(new Command.ReleaseCoins(accepted), refusals);
+    }
+
+    /** Returns the first valid statement of each member of {@code committee}. */
+    private static List<Statement> selectStatements(CoinRelease release, Committee committee) {
+        Set<PublicKey> remainingMembers = new HashSet<>(committee.operators());
+        List<Statement> selected = new ArrayList<>();
+        for (Statement statement : release.statements()) {
+            if (remainingMembers.contains(statement.operator()) && statement.verify()) {
+                remainingMembers.remove(statement.operator());
+                selected.add(statement);
+            }
+        }
+        return selected;
     }
 
     Verified verifyEvidence(byte[] submission) {

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.LongStream;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
@@ -117,10 +116,8 @@ final class Claims {
             List<Input> ranges = lock.isLive() ? spends.findUnspentRanges(lock, input) : List.of();
             spends.recordPartialSettlement(arrival, lock, ranges, decision);
             for (int first = 0; first < ranges.size(); first += MAX_RANGES_PER_ENTRY) {
-                IntervalSet coins = IntervalSet.ofBounds(
-                        ranges.subList(first, Math.min(ranges.size(), first + MAX_RANGES_PER_ENTRY)).stream()
-                                .flatMapToLong(range -> LongStream.of(range.offset(), range.end()))
-                                .toArray());
+                IntervalSet coins = SpendRecords.toIntervalSet(
+                        ranges.subList(first, Math.min(ranges.size(), first + MAX_RANGES_PER_ENTRY)));
                 entries.add(Entries.encodePartialPayment(spend.id(), recipient, input.lockId(), coins));
                 amount += coins.getTotalLength();
             }

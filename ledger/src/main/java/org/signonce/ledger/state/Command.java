@@ -6,6 +6,7 @@ import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
@@ -40,6 +41,7 @@ public sealed interface Command extends Encodable {
                 SettleCertificates.readFields(reader, tag == SettleCertificates.ACQUIRER_TAG);
             case RunOperations.TAG -> RunOperations.readFields(reader);
             case RecordEvidence.TAG -> new RecordEvidence(Evidence.readFrom(reader));
+            case ReleaseCoins.TAG -> new ReleaseCoins(CoinRelease.LIST_CODEC.read(reader));
             case RunReclaims.TAG -> new RunReclaims();
             case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
@@ -170,6 +172,16 @@ public sealed interface Command extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeList(operations);
+        }
+    }
+
+    /** Releases of this partition. Each holds valid statements of at least k members of its committee, one of each. */
+    record ReleaseCoins(List<CoinRelease> releases) implements Command {
+        private static final int TAG = 24;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeList(releases);
         }
     }
 

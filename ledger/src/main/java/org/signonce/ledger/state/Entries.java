@@ -1,5 +1,7 @@
 package org.signonce.ledger.state;
 
+import org.signonce.protocol.CoinRelease;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
@@ -90,6 +92,19 @@ final class Entries {
 
     static Encodable encodeClaimRefund(Credit.RefundRequest request) {
         return encodeMovement(15, request.spendId(), request.payer(), request.owner(), request.amount());
+    }
+
+    static Encodable encodeRelease(CoinRelease release, Committee committee, IntervalSet coins) {
+        return writer -> writer.writeByte(24)
+                .write(release.getRange().lockId())
+                .writeVarint(committee.id())
+                .write(release.owner())
+                .write(coins)
+                .writeList(
+                        release.statements(),
+                        (output, statement) -> output.writeVarint(
+                                        committee.operators().indexOf(statement.operator()))
+                                .writeList(statement.entries()));
     }
 
     private static Encodable encodeMovement(int tag, Hash id, PublicKey source, PublicKey target, long amount) {

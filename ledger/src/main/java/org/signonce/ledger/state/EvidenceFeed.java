@@ -28,6 +28,9 @@ public final class EvidenceFeed {
     private final OpenBatch batch;
     private LongArrayList pointers = new LongArrayList();
 
+    /** The part of {@link #pointers} that programs of version 0.2.0 can decode. */
+    private LongArrayList doubleVotePointers = new LongArrayList();
+
     EvidenceFeed(
             NetworkId networkId,
             HistoryFile history,
@@ -45,10 +48,15 @@ public final class EvidenceFeed {
         return pointers.size();
     }
 
-    public List<Evidence> read(long firstIndex, int maxCount) {
-        int fromIndex = (int) Math.min(firstIndex, pointers.size());
+    public int getDoubleVoteCount() {
+        return doubleVotePointers.size();
+    }
+
+    public List<Evidence> read(long firstIndex, int maxCount, boolean isDoubleVotesOnly) {
+        LongArrayList listed = isDoubleVotesOnly ? doubleVotePointers : pointers;
+        int fromIndex = (int) Math.min(firstIndex, listed.size());
         return DataNotLoaded.mapEach(
-                pointers.subList(fromIndex, Math.min(pointers.size(), fromIndex + maxCount)),
+                listed.subList(fromIndex, Math.min(listed.size(), fromIndex + maxCount)),
                 pointer -> Evidence.CODEC.decode(networkId, history.read(pointer)));
     }
 
@@ -57,15 +65,16 @@ public final class EvidenceFeed {
         if (!registry.isOperator(evidence.operator())) {
             return batch.decide(Outcome.UNKNOWN_OPERATOR);
         }
-        Hash key = computeKey(
-                evidence.operator(),
-                evidence.firstSpend().id(),
-                evidence.secondSpend().id());
+        Hash key = computeKey(evidence.operator(), evidence.firstSpend().id(), evidence.getSecondId());
         Decision decision = historyIndex.find(HistoryIndex.Kind.EVIDENCE, key, Decision::readFrom);
         if (decision == null) {
             decision = batch.decide(Outcome.APPLIED);
             historyIndex.put(HistoryIndex.Kind.EVIDENCE, key, decision);
-            pointers.add(history.append(evidence.encode()));
+            long pointer = history.append(evidence.encode());
+            pointers.add(pointer);
+            if (evidence instanceof Evidence.DoubleVote) {
+                doubleVotePointers.add(pointer);
+            }
             if (registry.convict(evidence)) {
                 batch.broadcast(new Credit.Conviction(evidence));
             }
@@ -80,9 +89,11 @@ public final class EvidenceFeed {
 
     void save(ByteWriter writer) {
         SnapshotParts.writePointers(writer, pointers);
+        SnapshotParts.writePointers(writer, doubleVotePointers);
     }
 
-    void restore(ByteReader reader) {
+    void restore(ByteReader reader, int rulesVersion) {
         pointers = SnapshotParts.readPointers(reader);
+        doubleVotePointers = rulesVersion >= 3 ? SnapshotParts.readPointers(reader) : new LongArrayList(pointers);
     }
 }

@@ -108,6 +108,6 @@ record PartitionData(
         locks.restore(reader);
         reclaims.restore(reader);
         bonds.restore(reader, /* isFirstRelease= */ rulesVersion == 1);
-        evidenceFeed.restore(reader);
+        evidenceFeed.restore(reader, rulesVersion);
     }
 }

@@ -46,6 +46,7 @@ public final class PartitionState {
     private final Settlement settlement;
     private final OperationRunner operationRunner;
     private final Reversals reversals;
+    private final Releases releases;
     private final PolicyPublisher policy;
     private final RulesMigration migration;
     private final PartitionView view;
@@ -59,11 +60,12 @@ public final class PartitionState {
         data = PartitionData.create(setup, history);
         settlement = new Settlement(parameters.networkId(), data, history::readCommand);
         reversals = new Reversals(parameters.networkId(), data);
+        releases = new Releases(data);
         policy = new PolicyPublisher(data);
         migration = new RulesMigration(parameters.networkId(), data, history::readCommand);
         operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
         view = new PartitionView(data, settlement, reversals, this::getCreditedHeight);
-        prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals);
+        prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals, releases);
     }
 
     public HistoryIndex getHistoryIndex() {
@@ -94,8 +96,19 @@ public final class PartitionState {
         return !isActive
                 && (operation instanceof Operation.RegisterAcquirer
                         || operation instanceof Operation.RotateReversalKey
+                        || (operation instanceof Operation.Reverse reverse && Reversals.isToOwnLock(reverse.spend()))
                         || (operation instanceof Operation.RegisterCommittee(Committee committee)
                                 && !committee.fitsNarrowFormat()));
+    }
+
+    /** Returns whether a submitted {@code command} has to wait for rules version 3. */
+    public boolean awaitsRules(Command command) {
+        if (command instanceof Command.RunOperations(List<SignedOperation> operations)) {
+            return operations.stream().anyMatch(signed -> awaitsRules(signed.operation()));
+        }
+        return !data.batch().isVersion3()
+                && (command instanceof Command.ReleaseCoins
+                        || command instanceof Command.RecordEvidence(Evidence.DeniedVote _));
     }
 
     public PartitionView getView() {
@@ -144,6 +157,7 @@ public final class PartitionState {
                 run.operations().stream().map(operationRunner::run).toList();
             case Command.RecordEvidence(Evidence evidence) ->
                 List.of(data.evidenceFeed().publish(evidence));
+            case Command.ReleaseCoins release -> releases.releaseCoins(release, logPosition);
             case Command.HoldFunds hold -> List.of(data.accounts().holdFunds(hold));
             case Command.RunHeldRefund(SignedOperation signed, long releaseHeight) ->
                 List.of(operationRunner.runRefund(signed, (Operation.Refund) signed.operation(), releaseHeight));

@@ -236,6 +236,7 @@ public final class PartitionView {
             return List.of();
         }
         return data.spends().findConflicts(spend, inputLocks).stream()
+                .filter(record -> !record.isReleased())
                 .map(record -> new CertificateLocation(record.logPosition(), record.bundleIndex()))
                 .toList();
     }

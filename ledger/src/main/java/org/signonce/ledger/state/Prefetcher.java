@@ -37,12 +37,14 @@ final class Prefetcher {
     private final SpendRecords spends;
     private final HistoryIndex index;
     private final Reversals reversals;
+    private final Releases releases;
 
-    Prefetcher(NetworkId networkId, HistoryFile history, PartitionData data, Reversals reversals) {
+    Prefetcher(NetworkId networkId, HistoryFile history, PartitionData data, Reversals reversals, Releases releases) {
         this.networkId = networkId;
         this.history = history;
         this.data = data;
         this.reversals = reversals;
+        this.releases = releases;
         spends = data.spends();
         index = data.historyIndex();
     }
@@ -52,12 +54,10 @@ final class Prefetcher {
             case Command.SettleCertificates certificates -> new Bundle(certificates).prefetchCertificates();
             case Command.RunOperations(List<SignedOperation> operations) ->
                 DataNotLoaded.forEach(operations, this::prefetchOperation);
+            case Command.ReleaseCoins release -> DataNotLoaded.forEach(release.releases(), releases::prefetchRelease);
             case Command.RunHeldRefund held -> prefetchOperation(held.refund());
             case Command.RecordEvidence(Evidence evidence) ->
-                prefetchEvidence(
-                        evidence.operator(),
-                        evidence.firstSpend().id(),
-                        evidence.secondSpend().id());
+                prefetchEvidence(evidence.operator(), evidence.firstSpend().id(), evidence.getSecondId());
             case Command.ApplyCredits page -> DataNotLoaded.forEach(listNoticedSpends(page), spends::findAnnotation);
             case Command.HoldFunds _, Command.Control _ -> {}
         }

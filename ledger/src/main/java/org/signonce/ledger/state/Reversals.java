@@ -47,7 +47,14 @@ final class Reversals {
         rules = data.rules();
     }
 
+    static boolean isToOwnLock(Spend spend) {
+        return spend.payee() instanceof Payee.NewLock payee && payee.key().equals(spend.owner());
+    }
+
     Decision reverse(PublicKey signer, Spend spend) {
+        if (batch.isVersion3() && isToOwnLock(spend) && signer.equals(spend.owner())) {
+            return voidSpendToOwnLock(spend);
+        }
         boolean isCurrentKey = isCurrentKey(signer, spend);
         long graceEndHeight = isCurrentKey || batch.isVersion3()
                 ? 0
@@ -73,7 +80,27 @@ final class Reversals {
         if (certificate != null && annotation.isClaimed()) {
             cancelClaim(spend, certificate, annotation);
         }
-        Decision decision = batch.decide(paidAmount > 0 ? Outcome.REFUND_DUE : Outcome.VOIDED);
+        return recordReversal(spend, annotation, paidAmount > 0 ? Outcome.REFUND_DUE : Outcome.VOIDED, refundAmount);
+    }
+
+    /** A certificate may have created the lock, so it makes the spend irreversible. */
+    private Decision voidSpendToOwnLock(Spend spend) {
+        List<LockEntry> inputLocks = new ArrayList<>();
+        Outcome refusal = spends.resolveInputs(spend, inputLocks);
+        if (refusal != null) {
+            return batch.decide(refusal);
+        }
+        SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
+        if (annotation.reversal != null) {
+            return annotation.reversal;
+        }
+        return spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation) == null
+                ? recordReversal(spend, annotation, Outcome.VOIDED, 0)
+                : batch.decide(Outcome.IRREVERSIBLE);
+    }
+
+    private Decision recordReversal(Spend spend, SpendAnnotation annotation, Outcome outcome, long refundAmount) {
+        Decision decision = batch.decide(outcome);
         annotation.reversal = decision;
         spends.putAnnotation(spend, annotation);
         batch.addEntry(Entries.encodeReversal(decision.outcome(), refundAmount, spend));

@@ -160,14 +160,23 @@ final class Settlement {
         Certificate second = loadBundle(arrival, arrival.logPosition()).get(arrival.index());
         Set<PublicKey> equivocators = new LinkedHashSet<>();
         for (SpendHistory.SpentRange conflict : conflicts) {
-            Certificate first = loadBundle(arrival, conflict.logPosition()).get(conflict.bundleIndex());
-            for (Evidence evidence : Evidence.extract(first, second)) {
+            for (Evidence evidence : extractEvidence(arrival, second, conflict)) {
                 if (!evidenceFeed.publish(evidence).outcome().isRefusal()) {
                     equivocators.add(evidence.operator());
                 }
             }
         }
         return List.copyOf(equivocators);
+    }
+
+    private List<Evidence> extractEvidence(Arrival arrival, Certificate certificate, SpendHistory.SpentRange conflict) {
+        if (conflict.isReleased()) {
+            var command =
+                    (Command.ReleaseCoins) Command.CODEC.decode(networkId, commandReader.apply(conflict.logPosition()));
+            return Evidence.extract(
+                    certificate, command.releases().get(conflict.bundleIndex()).statements());
+        }
+        return Evidence.extract(loadBundle(arrival, conflict.logPosition()).get(conflict.bundleIndex()), certificate);
     }
 
     /** The arrival's own command is not in the log yet. It will be, because a conflict changes the state. */

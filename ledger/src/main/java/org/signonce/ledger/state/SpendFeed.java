@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.LockTerms;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.SettledRange;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
@@ -121,8 +120,8 @@ public final class SpendFeed {
         return position.max(getEnd());
     }
 
-    /** Records that {@code spend} has consumed {@code coins} of a lock with {@code terms}. */
-    void add(Spend spend, Input coins, LockTerms terms) {
+    /** Records that the spend or release {@code spendId} has consumed {@code coins} of a lock with {@code terms}. */
+    void add(long partitionKey, Hash spendId, Input coins, LockTerms terms) {
         Committee committee = committees.apply(terms.committeeId());
         if (committee == null || !SpendFeedMethods.isFollowed(committee)) {
             return;
@@ -135,13 +134,13 @@ public final class SpendFeed {
             lastChunk.words = Arrays.copyOf(lastChunk.words, 4 * base);
         }
         long[] words = lastChunk.words;
-        words[base + PARTITION_KEY] = spend.partitionKey();
+        words[base + PARTITION_KEY] = partitionKey;
         words[base + LOCK_ID] = coins.lockId().word0();
         words[base + LOCK_ID + 1] = coins.lockId().word1();
-        words[base + SPEND_ID] = spend.id().word0();
-        words[base + SPEND_ID + 1] = spend.id().word1();
-        words[base + SPEND_ID + 2] = spend.id().word2();
-        words[base + SPEND_ID + 3] = spend.id().word3();
+        words[base + SPEND_ID] = spendId.word0();
+        words[base + SPEND_ID + 1] = spendId.word1();
+        words[base + SPEND_ID + 2] = spendId.word2();
+        words[base + SPEND_ID + 3] = spendId.word3();
         words[base + FALLBACK_TIME] = terms.fallbackTimeMillis();
         words[base + START] = coins.offset();
         words[base + END] = coins.end();

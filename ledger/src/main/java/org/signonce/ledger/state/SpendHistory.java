@@ -11,6 +11,7 @@ import org.signonce.ledger.store.HistorySource;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.MemberSet;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -67,6 +68,11 @@ final class SpendHistory {
                     (indexAndMask & SEPARATE_MASK_FLAG) == 0
                             ? new MemberSet(indexAndMask >>> BUNDLE_INDEX_BITS)
                             : MemberSet.readFrom(reader));
+        }
+
+        /** Returns whether the location is that of a release instead of a certificate. */
+        boolean isReleased() {
+            return spendId.equals(Statement.RELEASED);
         }
 
         long end() {

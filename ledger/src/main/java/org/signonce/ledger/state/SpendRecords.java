@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.RowIndex;
@@ -14,6 +15,7 @@ import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -109,6 +111,9 @@ final class SpendRecords {
                 if (record.voters().intersects(remainingVoters)) {
                     remainingVoters = remainingVoters.subtract(record.voters());
                     completed.add(record);
+                } else if (record.isReleased() && completed.stream().noneMatch(SpendHistory.SpentRange::isReleased)) {
+                    // The statements of any one release convict 2k - n voters of an unvoided spend.
+                    completed.add(record);
                 }
             }
         }
@@ -156,6 +161,28 @@ final class SpendRecords {
         }
     }
 
+    /** Like {@link #recordPartialSettlement}, for the release at {@code index} of the command at {@code logPosition}. */
+    void recordRelease(long partitionKey, LockEntry lock, List<Input> ranges, long logPosition, int index) {
+        for (Input range : ranges) {
+            var record = new SpendHistory.SpentRange(
+                    Statement.RELEASED,
+                    range.offset(),
+                    range.amount(),
+                    batch.decide(Outcome.APPLIED),
+                    logPosition,
+                    index,
+                    MemberSet.EMPTY);
+            storeRecord(partitionKey, locks.getEntry(lock.row()), range, record);
+        }
+    }
+
+    /** Requires ascending {@code ranges} that are not adjacent. */
+    static IntervalSet toIntervalSet(List<Input> ranges) {
+        return IntervalSet.ofBounds(ranges.stream()
+                .flatMapToLong(range -> LongStream.of(range.offset(), range.end()))
+                .toArray());
+    }
+
     SpendAnnotation getAnnotation(Spend spend, LockEntry firstLock) {
         SpendAnnotation annotation = firstLock.hasSpendAnnotations() ? findAnnotation(spend.id()) : null;
         return annotation == null ? new SpendAnnotation() : annotation;
@@ -187,8 +214,12 @@ final class SpendRecords {
         SpendHistory.SpentRange record = new SpendHistory.SpentRange(
                 spend.id(), range.offset(), range.amount(), decision, arrival.logPosition(), arrival.index(), voters);
 
+        storeRecord(spend.partitionKey(), lock, range, record);
+    }
+
+    private void storeRecord(long partitionKey, LockEntry lock, Input range, SpendHistory.SpentRange record) {
         locks.spend(lock, range, spendHistory.add(lock.historyCursor(), record, isRightmost(lock, range)));
-        spendFeed.add(spend, range, lock.terms());
+        spendFeed.add(partitionKey, record.spendId(), range, lock.terms());
     }
 
     /** Loads what consuming {@code range} reads. {@code isFirst} if the command consumes no earlier range of {@code lock}. */

@@ -80,7 +80,7 @@ class SpendFeedTest {
     private void addRanges(int rangeCount) {
         LockTerms terms = new LockTerms(owner.getPublicKey(), 0, 1);
         for (int count = 0; count < rangeCount; count++) {
-            feed.add(spend, new Input(Hash.ZERO, nextOffset++, 1), terms);
+            feed.add(spend.partitionKey(), spend.id(), new Input(Hash.ZERO, nextOffset++, 1), terms);
         }
     }
 

@@ -42,6 +42,9 @@ public final class AccessTable {
     /** The handler answers only for an item whose signatures are valid. */
     private static final Audience<Object> BEARER = new Audience<>("bearer", (_, _) -> true);
 
+    /** The handler checks the organization of the caller. */
+    private static final Audience<Object> REPORT_SOURCE = new Audience<>("gateway, ledger", (_, _) -> true);
+
     private static final Audience<Object> ISSUER = new Audience<>("issuer", (principal, _) -> principal.isIssuer());
     private static final Audience<Object> AUDITOR = new Audience<>("auditor", (principal, _) -> principal.isAuditor());
     private static final Audience<Object> ACQUIRER =
@@ -82,9 +85,11 @@ public final class AccessTable {
                             GuarantorMethods.GET_RECORDS,
                             query -> query.ranges().stream().map(Input::lockId)),
                     define(GuarantorMethods.MARK_REVERSED, Kind.OPEN, BEARER),
+                    define(GuarantorMethods.REQUEST_STATEMENTS, Kind.OPEN, BEARER),
                     define(LedgerMethods.SUBMIT_CERTIFICATES, Kind.OPEN, BEARER),
                     define(LedgerMethods.SUBMIT_OPERATIONS, Kind.OPEN, BEARER),
                     define(LedgerMethods.SUBMIT_EVIDENCE, Kind.OPEN, BEARER),
+                    define(LedgerMethods.SUBMIT_RELEASES, Kind.OPEN, BEARER),
                     define(LedgerMethods.GET_TIME, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_STATUS, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BATCH, Kind.OPEN, ANYONE),
@@ -109,6 +114,7 @@ public final class AccessTable {
                     define(LedgerMethods.GET_REGISTRY_DETAILS, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BOND, Kind.OPEN, ANYONE),
                     define(LedgerMethods.POLL_EVIDENCE, Kind.OPEN, ANYONE),
+                    define(LedgerMethods.POLL_DOUBLE_VOTES, Kind.OPEN, ANYONE),
                     restrict(LedgerMethods.GET_SPENT_RANGES, List.of(LOCK_OPERATOR, AUDITOR)),
                     define(LedgerMethods.GET_POLICY, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BOND_DETAILS, Kind.OPEN, ANYONE),
@@ -130,9 +136,12 @@ public final class AccessTable {
                     define(GatewayMethods.REFUND_PAYMENTS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.GET_PAYMENT_STATUS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.COMPLETE_SPENDS, Kind.OPEN, BEARER),
+                    define(GatewayMethods.RELEASE_COINS, Kind.OPEN, BEARER),
                     define(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, Kind.TERMINAL, API_KEY),
                     define(WatchtowerMethods.REPORT_VOTES, Kind.OPEN, BEARER),
+                    define(WatchtowerMethods.REPORT_STATEMENTS, Kind.OPEN, REPORT_SOURCE),
                     define(WatchtowerMethods.READ_FEED, Kind.OPEN, ANYONE),
+                    define(WatchtowerMethods.READ_DOUBLE_VOTES, Kind.OPEN, ANYONE),
                     define(WatchtowerMethods.SUBMIT_EVIDENCE, Kind.OPEN, BEARER))
             .collect(Collectors.toUnmodifiableMap(rule -> rule.method().id(), rule -> rule));
 

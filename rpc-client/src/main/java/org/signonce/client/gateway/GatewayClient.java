@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
@@ -16,9 +17,12 @@ import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.RefundRequest;
+import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
@@ -65,7 +69,10 @@ public final class GatewayClient {
     public void submitPayments(
             Endpoint gateway, List<PaymentRequest> requests, OutcomeCallback<PaymentOutcome> callback) {
         splitIntoBatches(
-                requests, callback, (batch, batchCallback) -> submitBatch(gateway, batch, null, batchCallback));
+                requests,
+                GatewayMethods.MAX_BATCH_SIZE,
+                callback,
+                (batch, batchCallback) -> submitBatch(gateway, batch, null, batchCallback));
     }
 
     /** Like {@link #submitPayments}, and passes {@link AdvisedOutcomes#admitPercent} of each reply to {@code follower}. */
@@ -75,7 +82,10 @@ public final class GatewayClient {
             AdviceFollower follower,
             OutcomeCallback<PaymentOutcome> callback) {
         splitIntoBatches(
-                requests, callback, (batch, batchCallback) -> submitBatch(gateway, batch, follower, batchCallback));
+                requests,
+                GatewayMethods.MAX_BATCH_SIZE,
+                callback,
+                (batch, batchCallback) -> submitBatch(gateway, batch, follower, batchCallback));
     }
 
     /** Passes {@link AdvisedOutcomes#admitPercent} to {@code follower}, unless the call fails. */
@@ -134,6 +144,24 @@ public final class GatewayClient {
             Duration timeout,
             OutcomeCallback<SettlementOutcome> callback) {
         callSettlementMethod(gateway, GatewayMethods.COMPLETE_SPENDS, requests, timeout, callback);
+    }
+
+    /** Asks for the release of coins. A gateway waits up to 4 s for operators, so {@code timeout} should exceed that. */
+    public void releaseCoins(
+            Endpoint gateway, List<ReleaseOrder> orders, Duration timeout, OutcomeCallback<ReleaseOutcome> callback) {
+        splitIntoBatches(
+                orders,
+                ReleaseRequest.MAX_LIST_SIZE,
+                callback,
+                (batch, batchCallback) -> environment
+                        .getNetwork()
+                        .call(
+                                gateway,
+                                GatewayMethods.RELEASE_COINS,
+                                batch,
+                                timeout,
+                                result -> deliverResult(
+                                        result, batch.size(), _ -> ReleaseOutcome.UNAVAILABLE, batchCallback)));
     }
 
     /** Fetches the gateway's upper bound on ledger time, in milliseconds. */
@@ -241,6 +269,7 @@ public final class GatewayClient {
             OutcomeCallback<SettlementOutcome> callback) {
         splitIntoBatches(
                 requests,
+                GatewayMethods.MAX_BATCH_SIZE,
                 callback,
                 (batch, batchCallback) -> environment
                         .getNetwork()
@@ -249,15 +278,19 @@ public final class GatewayClient {
                                 method,
                                 batch,
                                 timeout,
-                                result -> deliverSettlementOutcomes(result, batch.size(), batchCallback)));
+                                result -> deliverResult(
+                                        result,
+                                        batch.size(),
+                                        code -> SettlementOutcome.ofRefusal(toRefusal(code)),
+                                        batchCallback)));
     }
 
-    private static void deliverSettlementOutcomes(
-            CallResult<List<SettlementOutcome>> result, int count, OutcomeCallback<SettlementOutcome> callback) {
-        List<SettlementOutcome> outcomes = switch (checkOutcomeCount(result, count)) {
-            case CallResult.Success<List<SettlementOutcome>> success -> success.value();
-            case CallResult.Failure<List<SettlementOutcome>> failure ->
-                Collections.nCopies(count, SettlementOutcome.ofRefusal(toRefusal(failure.code())));
+    private static <T> void deliverResult(
+            CallResult<List<T>> result, int count, Function<ErrorCode, T> failureOutcome, OutcomeCallback<T> callback) {
+        List<T> outcomes = switch (checkOutcomeCount(result, count)) {
+            case CallResult.Success<List<T>> success -> success.value();
+            case CallResult.Failure<List<T>> failure ->
+                Collections.nCopies(count, failureOutcome.apply(failure.code()));
         };
         for (int index = 0; index < count; index++) {
             callback.onOutcome(index, outcomes.get(index));
@@ -276,10 +309,13 @@ public final class GatewayClient {
     }
 
     private static <Q, T> void splitIntoBatches(
-            List<Q> requests, OutcomeCallback<T> callback, BiConsumer<List<Q>, OutcomeCallback<T>> sender) {
-        for (int start = 0; start < requests.size(); start += GatewayMethods.MAX_BATCH_SIZE) {
+            List<Q> requests,
+            int batchSize,
+            OutcomeCallback<T> callback,
+            BiConsumer<List<Q>, OutcomeCallback<T>> sender) {
+        for (int start = 0; start < requests.size(); start += batchSize) {
             int offset = start;
-            int end = Math.min(requests.size(), start + GatewayMethods.MAX_BATCH_SIZE);
+            int end = Math.min(requests.size(), start + batchSize);
             sender.accept(
                     List.copyOf(requests.subList(start, end)),
                     (index, outcome) -> callback.onOutcome(offset + index, outcome));

@@ -6,8 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
@@ -17,7 +20,9 @@ import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
 import org.signonce.protocol.api.guarantor.RecordPage;
 import org.signonce.protocol.api.guarantor.RecordQuery;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
+import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -38,6 +43,7 @@ import org.signonce.runtime.rpc.OrganizationTrust;
 public final class GuarantorClient {
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
+    private static final StatementAnswer NO_STATEMENT = new StatementAnswer.Refused(RefusalCode.UNAVAILABLE);
 
     /** A read-only request to the primary of {@code partitionKey}, whose answer must hold one item for each of {@code lockIds}. */
     private record ShardQuery<T>(EncodedRequest<List<T>> request, long partitionKey, List<Hash> lockIds) {}
@@ -169,6 +175,56 @@ public final class GuarantorClient {
                         query.ranges().stream().map(Input::lockId).toList()),
                 timeout,
                 callback);
+    }
+
+    /**
+     * Asks {@code operator} once for its statements, which the caller verifies. {@code callback} runs once for each shard, with
+     * the answers by index in {@code requests}, of which there are at most {@link ReleaseRequest#MAX_LIST_SIZE}.
+     */
+    public void requestStatements(
+            PublicKey operator,
+            List<ReleaseRequest> requests,
+            Duration timeout,
+            Consumer<Map<Integer, StatementAnswer>> callback) {
+        OperatorRouter router = routers.get(operator);
+        List<Integer> allIndexes = IntStream.range(0, requests.size()).boxed().toList();
+        if (router == null) {
+            environment.execute(() -> callback.accept(indexAnswers(allIndexes, List.of())));
+            return;
+        }
+        Map<Integer, List<Integer>> indexesByShard = allIndexes.stream()
+                .collect(Collectors.groupingBy(
+                        index -> router.findShardIndex(requests.get(index).computePartitionKey(networkId)),
+                        TreeMap::new,
+                        Collectors.toList()));
+        indexesByShard.forEach((shardIndex, indexes) -> environment
+                .getNetwork()
+                .call(
+                        router.getEndpoint(shardIndex),
+                        GuarantorMethods.REQUEST_STATEMENTS,
+                        indexes.stream().map(requests::get).toList(),
+                        timeout,
+                        result -> {
+                            Map<Integer, StatementAnswer> answers = indexAnswers(
+                                    indexes,
+                                    result instanceof CallResult.Success<List<StatementAnswer>> success
+                                            ? success.value()
+                                            : List.of());
+                            if (answers.containsValue(NO_STATEMENT)
+                                    || answers.containsValue(new StatementAnswer.Refused(RefusalCode.WRONG_SHARD))) {
+                                router.refresh();
+                            }
+                            callback.accept(answers);
+                        }));
+    }
+
+    private static Map<Integer, StatementAnswer> indexAnswers(List<Integer> indexes, List<StatementAnswer> answers) {
+        Map<Integer, StatementAnswer> answersByIndex = new TreeMap<>();
+        for (int position = 0; position < indexes.size(); position++) {
+            answersByIndex.put(
+                    indexes.get(position), answers.size() == indexes.size() ? answers.get(position) : NO_STATEMENT);
+        }
+        return answersByIndex;
     }
 
     private void requestOutcomes(

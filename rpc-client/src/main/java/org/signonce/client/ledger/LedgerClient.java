@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
@@ -144,6 +145,21 @@ public final class LedgerClient {
                                 result -> onDecided.accept(result.map(Receipt::decisions))),
                         callback)
                 .start(environment, certificate -> routing.getSpendPartition(certificate.spend()));
+    }
+
+    /** Submits any number of releases. */
+    public void submitReleases(List<CoinRelease> releases, Consumer<CallResult<List<Decision>>> callback) {
+        new PartitionedCall<CoinRelease, Decision>(
+                        releases,
+                        _ -> 1,
+                        CoinRelease.MAX_LIST_SIZE,
+                        (partition, chunk, onDecided) -> submit(
+                                partition,
+                                LedgerMethods.SUBMIT_RELEASES,
+                                CoinRelease.LIST_CODEC.encode(chunk),
+                                result -> onDecided.accept(result.map(Receipt::decisions))),
+                        callback)
+                .start(environment, release -> routing.getLockPartition(release.committeeId(), release.owner()));
     }
 
     /** Submits evidence to the partition of its first spend, which publishes it and convicts the operator. */

@@ -131,6 +131,10 @@ public final class Receiver {
         return timeBound;
     }
 
+    public GuarantorClient getGuarantors() {
+        return guarantors;
+    }
+
     public CommitteeRegistry getRegistry() {
         return registry;
     }

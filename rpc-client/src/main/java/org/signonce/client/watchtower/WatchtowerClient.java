@@ -1,11 +1,16 @@
 package org.signonce.client.watchtower;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.watchtower.FeedPage;
 import org.signonce.protocol.api.watchtower.FeedQuery;
 import org.signonce.protocol.api.watchtower.VoteReport;
@@ -24,7 +29,10 @@ public final class WatchtowerClient {
 
     private final Environment environment;
     private final NetworkDirectory directory;
-    private final Map<Endpoint, ReportQueue> queueByEndpoint = new HashMap<>();
+    private final Map<Endpoint, ReportQueue> voteQueueByEndpoint = new HashMap<>();
+
+    /** Separate, so that statements neither delay nor displace votes. */
+    private final Map<Endpoint, ReportQueue> statementQueueByEndpoint = new HashMap<>();
 
     public WatchtowerClient(Environment environment, NetworkDirectory directory) {
         this.environment = environment;
@@ -44,6 +52,26 @@ public final class WatchtowerClient {
     /** Like {@link #reportVotes}, for spends that a guarantor refused for a conflict. Their votes are indexed too. */
     public void reportConflicts(int groupIndex, byte[] encodedBundle) {
         sendReport(groupIndex, new VoteReport(true, encodedBundle));
+    }
+
+    /** Like {@link #reportVotes}, for the verified statements of {@code releases}, each to the group of its owner. */
+    public void reportStatements(List<CoinRelease> releases) {
+        if (directory.watchtowerGroups().isEmpty()) {
+            return;
+        }
+        Map<Integer, List<Statement>> statementsByGroup = new TreeMap<>();
+        for (CoinRelease release : releases) {
+            statementsByGroup
+                    .computeIfAbsent(
+                            directory.getWatchtowerGroupIndex(release.computePartitionKey()), _ -> new ArrayList<>())
+                    .addAll(release.statements());
+        }
+        statementsByGroup.forEach((groupIndex, statements) -> statements.stream()
+                .gather(Gatherers.windowFixed(WatchtowerMethods.MAX_STATEMENTS))
+                .forEach(report -> queueRequest(
+                        statementQueueByEndpoint,
+                        groupIndex,
+                        EncodedRequest.of(WatchtowerMethods.REPORT_STATEMENTS, report))));
     }
 
     /** Passes each distinct, verified evidence of every watchtower to {@code listener}, old entries first. */
@@ -76,7 +104,11 @@ public final class WatchtowerClient {
     }
 
     private void sendReport(int groupIndex, VoteReport report) {
-        EncodedRequest<Empty> request = EncodedRequest.of(WatchtowerMethods.REPORT_VOTES, report);
+        queueRequest(voteQueueByEndpoint, groupIndex, EncodedRequest.of(WatchtowerMethods.REPORT_VOTES, report));
+    }
+
+    private void queueRequest(
+            Map<Endpoint, ReportQueue> queueByEndpoint, int groupIndex, EncodedRequest<Empty> request) {
         for (Endpoint member : directory.watchtowerGroups().get(groupIndex).members()) {
             queueByEndpoint
                     .computeIfAbsent(member, endpoint -> new ReportQueue(environment, endpoint))

@@ -15,6 +15,8 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Environment;
@@ -100,6 +102,38 @@ final class CheatingSender {
                 markedPayments.add(payment);
             }
         });
+    }
+
+    /** Asks for statements about a payment or the coins around it, or releases those coins on the ledger. */
+    void requestRelease() {
+        if (sentPayments.isEmpty() || random.nextBoolean()) {
+            sentPayments.add(createNewPayment());
+        }
+        Payment payment = pickSentPayment();
+        Input input = payment.spend().inputs().getFirst();
+        ReleaseOrder order = payments.signOrder(
+                Objects.requireNonNull(locksById.get(input.lockId())),
+                input.offset() - random.nextLong(AMOUNT),
+                input.amount());
+        int choice = random.nextInt(6);
+        if (choice == 0) {
+            operator.releaseCoins(order);
+            return;
+        }
+        ReleaseRequest request = choice == 1
+                ? new ReleaseRequest.ReversedPayment(
+                        payment, payments.proveReversals(List.of(payment)).getFirst())
+                : order;
+        for (String nodeId : operator.getNodeIds()) {
+            environment
+                    .getNetwork()
+                    .call(
+                            operator.getMachine(nodeId).getEndpoint(),
+                            GuarantorMethods.REQUEST_STATEMENTS,
+                            List.of(request),
+                            TIMEOUT,
+                            _ -> {});
+        }
     }
 
     /** Closes an owner's long-lived lock on the ledger and replaces it. Retries and conflicting spends of it continue. */

@@ -16,7 +16,7 @@ import org.signonce.simulator.common.Counters;
 
 /**
  * One seeded run of one operator with its production controller, under faults, competing drivers and a cheating sender.
- * Safety is checked at every vote. When the faults stop, every shard must sign again and refuse a conflicting spend for
+ * Safety is checked at every vote and statement. When the faults stop, every shard must sign again and refuse a conflicting spend for
  * each vote and each settled spend of the run, and every spend that it has marked as reversed. In a third of the
  * seeds, locks close and the wall clocks run fast enough for the nodes to delete them.
  */
@@ -59,6 +59,7 @@ public final class GuarantorScenario {
         setUnreliability(random.nextInt(3) * 0.01);
         repeatDuringFaults(50, sender::sendRandomPayment);
         repeatDuringFaults(400, sender::settleOrReversePayment);
+        repeatDuringFaults(300, sender::requestRelease);
         repeatDuringFaults(random.nextLong(400, 2_500), faults::injectFault);
         repeatDuringFaults(random.nextLong(60, 2_000), new RandomDriver(operator, counters)::startReconfiguration);
         if (closesLocks) {
@@ -77,6 +78,7 @@ public final class GuarantorScenario {
             checkClosedLocks(sender, faults);
         }
         counters.add("votes", operator.getMonitor().getVotedPayments().size());
+        counters.add("statements", operator.getMonitor().getStatements().size());
         counters.add("conflict_refusals", operator.getMonitor().getConflictRefusalCount());
         counters.add("activations", operator.getShardMap().getMap().version() - 1);
         counters.add("events", simulation.getEventCount());

@@ -16,6 +16,7 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.TimeReply;
 import org.signonce.protocol.codec.ByteReader;
@@ -69,6 +70,10 @@ public final class PaymentFactory {
     public List<ReversalProof> proveReversals(List<Payment> payments) {
         return ReversalProof.signAll(
                 parameters.networkId(), payments.stream().map(Payment::id).toList(), ledgerKey);
+    }
+
+    public ReleaseOrder signOrder(OwnedLock lock, long offset, long amount) {
+        return ReleaseOrder.sign(parameters.networkId(), lock.provenLock(), offset, amount, lock.ownerKey());
     }
 
     /** Creates a lock of a new owner that outlives any simulation. */

@@ -19,8 +19,11 @@ import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.guarantor.reconfiguration.Reconfigurer;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.Statement;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.SettledRange;
@@ -213,6 +216,17 @@ public final class SimulatedOperator {
             settledRanges.add(
                     new SettledRange(payment.id(), lock, range.fallbackTimeMillis(), range.start(), range.end()));
         }
+    }
+
+    /** Adds the range of {@code order} to the ledger's spend feed, as other operators' statements could. */
+    public void releaseCoins(ReleaseOrder order) {
+        Input range = order.range();
+        var lock = new LockReference(
+                order.computePartitionKey(simulation.getNetworkId()),
+                range.lockId().word0(),
+                range.lockId().word1());
+        settledRanges.add(new SettledRange(
+                Statement.RELEASED, lock, order.lock().lock().fallbackTimeMillis(), range.offset(), range.end()));
     }
 
     /** Makes the ledger report that every coin of {@code lock} is consumed, by spends that are in no feed. */

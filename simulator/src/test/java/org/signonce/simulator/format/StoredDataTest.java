@@ -186,7 +186,7 @@ class StoredDataTest {
         Spend conflict = createConflict(network, payment).spend();
         var tree = VoteTree.build(network.testbed.networkId, List.of(payment.id(), conflict.id()));
         SignedRoot root = SignedRoot.sign(tree, network.testbed.operatorKeys.getLast());
-        return new Evidence(payment.spend(), root.getVote(0), conflict, root.getVote(1));
+        return new Evidence.DoubleVote(payment.spend(), root.getVote(0), conflict, root.getVote(1));
     }
 
     private static Hash getBatchHash(StoredNetwork network, BlockingLedger ledger, long height) {

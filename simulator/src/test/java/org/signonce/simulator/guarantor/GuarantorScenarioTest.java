@@ -21,7 +21,14 @@ class GuarantorScenarioTest {
         assertThat(totals.keySet())
                 .filteredOn(name -> name.startsWith("fault."))
                 .hasSameSizeAs(OperatorFaults.Kind.values());
-        assertThat(List.of("votes", "conflict_refusals", "splits", "merges", "moves", "closed_locks_refused"))
+        assertThat(List.of(
+                        "votes",
+                        "statements",
+                        "conflict_refusals",
+                        "splits",
+                        "merges",
+                        "moves",
+                        "closed_locks_refused"))
                 .allSatisfy(name -> assertThat(totals.get(name)).as(name).isGreaterThan(20));
     }
 

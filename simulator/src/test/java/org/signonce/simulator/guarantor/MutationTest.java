@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -16,16 +17,24 @@ import org.signonce.guarantor.member.InstallRequest;
 import org.signonce.guarantor.member.LockPageResponse;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.member.MemberState;
+import org.signonce.guarantor.member.ReplicateRequest;
 import org.signonce.guarantor.member.SettleRequest;
 import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LockSettlement;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RangeSummary;
+import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Handler;
@@ -93,6 +102,49 @@ class MutationTest {
                         environment,
                         MemberMethods.SETTLE,
                         _ -> (_, _, responder) -> responder.fail(ErrorCode.UNAVAILABLE, "mutation")));
+    }
+
+    @Test
+    void findsADeniedVoteWhenAnIntervalDenies() {
+        assertViolationIsFound(
+                SignOnceMonitor.DENIED_VOTE,
+                environment -> Decorators.rewriteResponses(
+                        environment,
+                        GuarantorMethods.REQUEST_STATEMENTS,
+                        answers -> answers.getFirst() instanceof StatementAnswer.Stated(List<Statement> statements)
+                                        && statements.getFirst().entries().isEmpty()
+                                ? createDenial(statements.getFirst().range())
+                                : answers));
+    }
+
+    @Test
+    void findsADeniedVoteWhenBackupsStoreNoReleasedRecords() {
+        assertViolationIsFound(
+                SignOnceMonitor.DENIED_VOTE,
+                environment -> Decorators.wrapHandler(
+                        environment,
+                        MemberMethods.REPLICATE,
+                        handler -> (caller, request, responder) ->
+                                handler.handle(caller, removeReleasedRecords(request), responder)));
+    }
+
+    /** The monitor verifies no signature. */
+    private static List<StatementAnswer> createDenial(Input range) {
+        var entry = new Statement.Entry(range.offset(), range.end(), Statement.RELEASED);
+        return List.of(new StatementAnswer.Stated(List.of(Statement.sign(
+                new NetworkId(Hash.ZERO), range, List.of(entry), SigningKey.generate(new SplittableRandom(1))))));
+    }
+
+    private static ReplicateRequest removeReleasedRecords(ReplicateRequest request) {
+        LogEntry.Spends entry = request.entry();
+        List<SpendRecord> kept = entry.spends().stream()
+                .filter(spend -> !spend.spendId().equals(Statement.RELEASED))
+                .toList();
+        return new ReplicateRequest(
+                request.shardId(),
+                request.members(),
+                request.committedFloorMillis(),
+                new LogEntry.Spends(entry.floorMillis(), entry.timeSeconds(), kept));
     }
 
     private static Environment omitClosedLocksFromCopies(Environment environment) {

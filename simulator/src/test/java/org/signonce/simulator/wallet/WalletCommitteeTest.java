@@ -136,7 +136,7 @@ class WalletCommitteeTest {
         List<Vote> votes = spends.stream()
                 .map(spend -> Vote.sign(testbed.networkId, spend.id(), testbed.operatorKeys.get(operatorIndex)))
                 .toList();
-        Evidence evidence = new Evidence(spends.get(0), votes.get(0), spends.get(1), votes.get(1));
+        Evidence evidence = new Evidence.DoubleVote(spends.get(0), votes.get(0), spends.get(1), votes.get(1));
         LedgerClient ledger = new LedgerClient(
                 shop.simulation.addClientMachine("accuser-" + operatorIndex).boot(), testbed.directory);
         Decision decision = shop.await(Futures.<Decision>call(callback -> ledger.submitEvidence(evidence, callback)));

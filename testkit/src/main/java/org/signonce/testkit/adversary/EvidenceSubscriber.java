@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.Evidence;
 import org.signonce.protocol.api.watchtower.FeedCursor;
 import org.signonce.protocol.api.watchtower.FeedPage;
 import org.signonce.protocol.api.watchtower.FeedQuery;
@@ -70,7 +71,9 @@ final class EvidenceSubscriber implements Scenario {
                 }
                 if (result instanceof CallResult.Success<FeedPage>(FeedPage page)) {
                     long timeMillis = System.currentTimeMillis();
-                    page.evidence()
+                    page.evidence().stream()
+                            .filter(Evidence.DoubleVote.class::isInstance)
+                            .map(Evidence.DoubleVote.class::cast)
                             .forEach(evidence -> history.recordEvidence(
                                     evidence.firstSpend().encode(),
                                     evidence.secondSpend().encode(),

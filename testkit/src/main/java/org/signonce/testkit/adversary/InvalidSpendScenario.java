@@ -184,8 +184,8 @@ final class InvalidSpendScenario extends PeriodicScenario {
             var watchtowers = new WatchtowerClient(
                     attacker.getEnvironment(), attacker.getContext().getDirectory());
             for (Evidence evidence : List.of(
-                    new Evidence(spend, genuine, conflicting, forgeVote(conflicting, genuine.operator())),
-                    new Evidence(spend, genuine, spend, genuine))) {
+                    new Evidence.DoubleVote(spend, genuine, conflicting, forgeVote(conflicting, genuine.operator())),
+                    new Evidence.DoubleVote(spend, genuine, spend, genuine))) {
                 CallResult<Decision> result = Attacker.awaitResult(attacker.getContext()
                         .getLedger()
                         .startCall((ledger, callback) -> ledger.submitEvidence(evidence, callback)));

@@ -2,6 +2,8 @@ package org.signonce.protocol.api.gateway;
 
 import java.util.List;
 import java.util.function.Function;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -77,6 +79,14 @@ public final class GatewayMethods {
             Access.PUBLIC,
             Codec.of(AdvisedPayments::readFrom),
             Codec.of(AdvisedOutcomes::readFrom));
+
+    /** Collects the operators' statements for each order and submits them to the ledger, for any caller. It stores nothing. */
+    public static final Method<List<ReleaseOrder>, List<ReleaseOutcome>> RELEASE_COINS = new Method<>(
+            409,
+            "gateway.release_coins",
+            Access.PUBLIC,
+            Codec.of(ReleaseOrder::readFrom).toListCodec("order count", ReleaseRequest.MAX_LIST_SIZE),
+            Codec.of(ReleaseOutcome::readFrom).toListCodec("outcome count", ReleaseRequest.MAX_LIST_SIZE));
 
     private GatewayMethods() {}
 

@@ -49,5 +49,13 @@ public final class GuarantorMethods {
             Codec.of(MarkRequest::readFrom),
             Codec.of(VoteResponse::readFrom));
 
+    /** Fills the gaps of each range with {@code RELEASED} records on all members, and signs its records. Idempotent. */
+    public static final Method<List<ReleaseRequest>, List<StatementAnswer>> REQUEST_STATEMENTS = new Method<>(
+            105,
+            "guarantor.request_statements",
+            Access.PUBLIC,
+            ReleaseRequest.LIST_CODEC,
+            Codec.of(StatementAnswer::readFrom).toListCodec("answer count", ReleaseRequest.MAX_LIST_SIZE));
+
     private GuarantorMethods() {}
 }

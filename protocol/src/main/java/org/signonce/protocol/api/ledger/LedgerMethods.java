@@ -57,6 +57,9 @@ public final class LedgerMethods {
     /** Takes one encoded {@link Evidence}. */
     public static final Method<byte[], Receipt> SUBMIT_EVIDENCE = define(302, "submit_evidence", SUBMISSION, RECEIPT);
 
+    /** Takes the encoding of {@link org.signonce.protocol.CoinRelease#LIST_CODEC}. */
+    public static final Method<byte[], Receipt> SUBMIT_RELEASES = define(303, "submit_releases", SUBMISSION, RECEIPT);
+
     /** Takes a fresh nonce. */
     public static final Method<Hash, TimeReply> GET_TIME =
             define(310, "get_time", Hash.CODEC, Codec.of(TimeReply::readFrom));
@@ -122,8 +125,12 @@ public final class LedgerMethods {
             define(321, "get_bond", PublicKey.CODEC, Codec.of(BondStatus::readFrom));
 
     /** A long poll for this partition's evidence, from the index given as the argument on. */
-    public static final Method<Long, List<Evidence>> POLL_EVIDENCE =
-            define(322, "poll_evidence", NUMBER_CODEC, Evidence.CODEC.toListCodec("evidence count", MAX_QUERY_ITEMS));
+    public static final Method<Long, List<Evidence>> POLL_EVIDENCE = define(
+            345, "poll_evidence_v2", NUMBER_CODEC, Evidence.CODEC.toListCodec("evidence count", MAX_QUERY_ITEMS));
+
+    /** Like {@link #POLL_EVIDENCE}, for a list that holds only each {@link Evidence.DoubleVote}. */
+    public static final Method<Long, List<Evidence>> POLL_DOUBLE_VOTES =
+            define(322, "poll_evidence", NUMBER_CODEC, POLL_EVIDENCE.responseCodec());
 
     /**
      * Returns, for each lock, coins that no certificate can spend any more: all coins of a lock that is not live, and

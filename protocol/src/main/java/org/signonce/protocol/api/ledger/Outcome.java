@@ -10,7 +10,7 @@ import org.signonce.protocol.codec.Encodable;
 
 /** What the ledger decided about one certificate, operation or piece of evidence. IDs and names are stable. */
 public enum Outcome implements Encodable {
-    /** The operation or evidence took effect. */
+    /** The operation or evidence took effect, or no coin of a release is left in its lock. */
     APPLIED(1),
     /** The inputs are spent, and the payee's account or new lock receives the amount. */
     SETTLED(2),
@@ -26,6 +26,9 @@ public enum Outcome implements Encodable {
     VOIDED(7),
     /** A reversal that arrived after the payee was credited. The payee's account pays the amount back. */
     REFUND_DUE(8),
+
+    /** A release left some coins of its range, perhaps all, in their lock. */
+    PARTLY_APPLIED(9),
 
     /** A lock was reclaimed before the certificate arrived. */
     LOCK_RECLAIMED(32),
@@ -109,6 +112,7 @@ public enum Outcome implements Encodable {
             case CLAIMED -> CertificateEffect.PARTLY_PAID;
             case CLAIM_VOIDED -> CertificateEffect.PARTLY_RETURNED;
             case APPLIED,
+                    PARTLY_APPLIED,
                     VOIDED,
                     REFUND_DUE,
                     LOCK_RECLAIMED,

@@ -38,13 +38,15 @@ public record Registry(
                 reader.readList("conviction count", MAX_COUNT, Evidence::readFrom));
     }
 
-    /** Returns this registry without the committees that do not {@linkplain Committee#fitsNarrowFormat fit the narrow format}. */
+    /** Returns this registry without the committees and convictions that programs of version 0.2.0 cannot decode. */
     public Registry toNarrowFormat() {
         return new Registry(
                 committees.stream().filter(Committee::fitsNarrowFormat).toList(),
                 retiredCommitteeIds,
                 joinedOperators,
-                convictions);
+                convictions.stream()
+                        .filter(Evidence.DoubleVote.class::isInstance)
+                        .toList());
     }
 
     @Override

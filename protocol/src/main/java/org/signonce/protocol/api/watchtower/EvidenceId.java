@@ -8,7 +8,7 @@ import org.signonce.protocol.crypto.PublicKey;
 public record EvidenceId(PublicKey operator, Hash lowerSpendId, Hash higherSpendId) {
     public static EvidenceId of(Evidence evidence) {
         Hash first = evidence.firstSpend().id();
-        Hash second = evidence.secondSpend().id();
+        Hash second = evidence.getSecondId();
         return first.compareTo(second) <= 0
                 ? new EvidenceId(evidence.operator(), first, second)
                 : new EvidenceId(evidence.operator(), second, first);

@@ -1,6 +1,8 @@
 package org.signonce.protocol.api.watchtower;
 
+import java.util.List;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
@@ -11,7 +13,21 @@ public final class WatchtowerMethods {
             new Method<>(500, "watchtower.report_votes", Access.PUBLIC, VoteReport.CODEC, Empty.CODEC);
 
     public static final Method<FeedQuery, FeedPage> READ_FEED =
+            new Method<>(503, "watchtower.read_feed_v2", Access.PUBLIC, FeedQuery.CODEC, FeedPage.CODEC);
+
+    /** Like {@link #READ_FEED}, but a page holds only each {@link Evidence.DoubleVote}. */
+    public static final Method<FeedQuery, FeedPage> READ_DOUBLE_VOTES =
             new Method<>(501, "watchtower.read_feed", Access.PUBLIC, FeedQuery.CODEC, FeedPage.CODEC);
+
+    public static final int MAX_STATEMENTS = 256;
+
+    /** Only acquirers and the ledger may report statements. */
+    public static final Method<List<Statement>, Empty> REPORT_STATEMENTS = new Method<>(
+            504,
+            "watchtower.report_statements",
+            Access.PUBLIC,
+            Statement.CODEC.toListCodec("statement count", MAX_STATEMENTS),
+            Empty.CODEC);
 
     /** Responds once the evidence is verified and durable. */
     public static final Method<Evidence, Empty> SUBMIT_EVIDENCE =

@@ -1,0 +1,230 @@
+package org.signonce.gateway.settlement;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.receiver.Receiver;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.protocol.CoinRelease;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Validation;
+import org.signonce.protocol.api.gateway.ReleaseOutcome;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
+import org.signonce.protocol.api.guarantor.StatementAnswer;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * One attempt to release the coins of some requests. It asks all operators, and submits the statements of a request as soon
+ * as it has k, so a silent operator costs no time. While coins remain, it submits again with each further statement.
+ */
+final class ReleaseRound {
+    /** No call starts after this time, which outlasts an operator's failover. */
+    private static final long RETRY_TIMEOUT_MILLIS = 3_000;
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final Context context;
+    private final List<Task> tasks = new ArrayList<>();
+    private final long deadlineMillis;
+
+    /** What all rounds of one gateway share. {@code ledger} must make one attempt per call. */
+    record Context(
+            Environment environment,
+            NetworkParameters parameters,
+            SpendValidator validator,
+            Receiver receiver,
+            LedgerClient ledger,
+            WatchtowerClient watchtowers) {}
+
+    /** {@code callback} runs exactly once. */
+    record Item(ReleaseRequest request, Consumer<ReleaseOutcome> callback) {}
+
+    /** The state of one valid request. */
+    private static final class Task {
+        final Item item;
+        final Committee committee;
+        final List<StatementAnswer.Stated> answers = new ArrayList<>();
+        int failedCount;
+        int finalRefusalCount;
+        int submittedCount;
+        boolean isSubmitting;
+        boolean isHeld;
+        boolean isFinished;
+
+        Task(Item item, Committee committee) {
+            this.item = item;
+            this.committee = committee;
+        }
+
+        /** Returns one release for each range. */
+        List<CoinRelease> createReleases(List<StatementAnswer.Stated> included) {
+            return IntStream.range(0, item.request.listRanges().size())
+                    .mapToObj(index -> new CoinRelease(
+                            committee.id(),
+                            item.request.getOwner(),
+                            included.stream()
+                                    .map(answer -> answer.statements().get(index))
+                                    .toList()))
+                    .toList();
+        }
+
+        void finish(ReleaseOutcome outcome) {
+            isFinished = true;
+            item.callback.accept(outcome);
+        }
+    }
+
+    ReleaseRound(Context context) {
+        this.context = context;
+        this.deadlineMillis = context.environment.getMonotonicMillis() + RETRY_TIMEOUT_MILLIS;
+    }
+
+    /** Takes at most {@link ReleaseRequest#MAX_LIST_SIZE} {@code items}. */
+    void start(List<Item> items) {
+        context.environment.offload(
+                () -> items.stream()
+                        .collect(Collectors.partitioningBy(
+                                item -> item.request.validate(context.parameters, context.validator)
+                                        instanceof Validation.Valid)),
+                itemsByValidity -> {
+                    itemsByValidity
+                            .getOrDefault(false, List.of())
+                            .forEach(item -> item.callback.accept(ReleaseOutcome.INVALID));
+                    startTasks(itemsByValidity.getOrDefault(true, List.of()));
+                });
+    }
+
+    private void startTasks(List<Item> items) {
+        Map<PublicKey, List<Task>> tasksByOperator = new LinkedHashMap<>();
+        for (Item item : items) {
+            Committee committee = context.receiver.getRegistry().findCommittee(item.request.getCommitteeId());
+            if (committee == null) {
+                item.callback.accept(ReleaseOutcome.UNAVAILABLE);
+                continue;
+            }
+            tasks.add(new Task(item, committee));
+            for (PublicKey operator : committee.operators()) {
+                tasksByOperator
+                        .computeIfAbsent(operator, _ -> new ArrayList<>())
+                        .add(tasks.getLast());
+            }
+        }
+        tasksByOperator.forEach(this::askOperator);
+    }
+
+    private void askOperator(PublicKey operator, List<Task> candidates) {
+        List<Task> asked = candidates.stream().filter(task -> !task.isFinished).toList();
+        List<ReleaseRequest> requests =
+                asked.stream().map(task -> task.item.request).toList();
+        context.receiver
+                .getGuarantors()
+                .requestStatements(
+                        operator,
+                        requests,
+                        CALL_TIMEOUT,
+                        answers -> context.environment.offload(
+                                () -> verifyAnswers(operator, requests, answers),
+                                verified -> handleAnswers(operator, asked, verified)));
+    }
+
+    private static Map<Integer, StatementAnswer> verifyAnswers(
+            PublicKey operator, List<ReleaseRequest> requests, Map<Integer, StatementAnswer> answers) {
+        Map<Integer, StatementAnswer> verified = new TreeMap<>(answers);
+        verified.replaceAll((index, answer) ->
+                answer instanceof StatementAnswer.Stated stated && !stated.verify(operator, requests.get(index))
+                        ? new StatementAnswer.Refused(RefusalCode.UNAVAILABLE)
+                        : answer);
+        return verified;
+    }
+
+    private void handleAnswers(PublicKey operator, List<Task> asked, Map<Integer, StatementAnswer> answers) {
+        boolean canRetry = context.environment.getMonotonicMillis() + RETRY_DELAY.toMillis() < deadlineMillis;
+        List<Task> retried = new ArrayList<>();
+        List<CoinRelease> reports = new ArrayList<>();
+        answers.forEach((index, answer) -> {
+            Task task = asked.get(index);
+            switch (answer) {
+                case StatementAnswer.Stated stated -> {
+                    task.answers.add(stated);
+                    reports.addAll(task.createReleases(List.of(stated)));
+                }
+                case StatementAnswer.Refused(RefusalCode code) when code.isRetryable() && canRetry -> retried.add(task);
+                case StatementAnswer.Refused(RefusalCode code) -> {
+                    task.failedCount++;
+                    task.finalRefusalCount += code == RefusalCode.CONFLICT || code == RefusalCode.LOCK_EXPIRED ? 1 : 0;
+                }
+            }
+        });
+        context.watchtowers.reportStatements(reports);
+        if (!retried.isEmpty()) {
+            context.environment.schedule(RETRY_DELAY, () -> askOperator(operator, retried));
+        }
+        advanceTasks();
+    }
+
+    private void advanceTasks() {
+        Map<Integer, List<Task>> dueTasksByPartition = new TreeMap<>();
+        for (Task task : tasks) {
+            if (task.isFinished || task.isSubmitting) {
+                continue;
+            }
+            Committee committee = task.committee;
+            if (task.answers.size() >= committee.threshold() && task.answers.size() > task.submittedCount) {
+                task.isSubmitting = true;
+                task.submittedCount = task.answers.size();
+                int partition =
+                        context.ledger.getRouting().getLockPartition(committee.id(), task.item.request.getOwner());
+                dueTasksByPartition
+                        .computeIfAbsent(partition, _ -> new ArrayList<>())
+                        .add(task);
+            } else if (task.finalRefusalCount > committee.size() - committee.threshold()) {
+                task.finish(ReleaseOutcome.LOCK_CLOSED);
+            } else if (task.answers.size() + task.failedCount == committee.size()) {
+                task.finish(task.isHeld ? ReleaseOutcome.HELD : ReleaseOutcome.UNAVAILABLE);
+            }
+        }
+        dueTasksByPartition.values().forEach(this::submitReleases);
+    }
+
+    private void submitReleases(List<Task> submitted) {
+        List<CoinRelease> releases = submitted.stream()
+                .flatMap(task -> task.createReleases(task.answers).stream())
+                .toList();
+        context.ledger.submitReleases(releases, result -> {
+            List<Decision> decisions =
+                    result instanceof CallResult.Success<List<Decision>> success ? success.value() : List.of();
+            int firstIndex = 0;
+            for (Task task : submitted) {
+                int rangeCount = task.item.request.listRanges().size();
+                Set<Outcome> outcomes = decisions.stream()
+                        .skip(firstIndex)
+                        .limit(rangeCount)
+                        .map(Decision::outcome)
+                        .collect(Collectors.toSet());
+                firstIndex += rangeCount;
+                task.isSubmitting = false;
+                task.isHeld = outcomes.contains(Outcome.PARTLY_APPLIED);
+                if (outcomes.equals(Set.of(Outcome.APPLIED))) {
+                    task.finish(ReleaseOutcome.CONSUMED);
+                }
+            }
+            advanceTasks();
+        });
+    }
+}

@@ -1,0 +1,130 @@
+package org.signonce.gateway.settlement;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.receiver.Receiver;
+import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.gateway.payment.FairShareLimiter;
+import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.gateway.ReleaseOutcome;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.RoundRobinQueue;
+import org.signonce.runtime.directory.NetworkDirectory;
+
+/**
+ * Releases coins for completions that lack a quorum, and for wallets. It starts a bounded number of requests in each
+ * interval, and few while payments are short of capacity. Anyone can sign orders, so they have a queue of their own.
+ */
+public final class ReleaseService {
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
+    private static final int CONGESTED_ROUND_SIZE = 2;
+
+    /** Each queue's requests that are waiting or in a round. */
+    private static final int MAX_OPEN_REQUESTS = 2_048;
+
+    /** By then a wallet has little time left for the answer, and a completion returns to its own queue. */
+    private static final long MAX_WAIT_MILLIS = 2_000;
+
+    private final Environment environment;
+    private final AdmissionControl admission;
+    private final ReleaseRound.Context roundContext;
+    private final RequestQueue completions = new RequestQueue();
+    private final RequestQueue orders = new RequestQueue();
+
+    private record QueuedItem(ReleaseRound.Item item, long deadlineMillis) {}
+
+    /** {@code ledger} must make one attempt per call. */
+    public ReleaseService(Environment environment, Receiver receiver, LedgerClient ledger, AdmissionControl admission) {
+        NetworkDirectory directory = ledger.getRouting().directory();
+        this.environment = environment;
+        this.admission = admission;
+        this.roundContext = new ReleaseRound.Context(
+                environment,
+                directory.parameters(),
+                new SpendValidator(directory.parameters()),
+                receiver,
+                ledger,
+                new WatchtowerClient(environment, directory));
+    }
+
+    /** Passes one outcome per order to {@code callback}, possibly inside the call. */
+    public void releaseCoins(long connectionId, List<ReleaseOrder> requests, Consumer<List<ReleaseOutcome>> callback) {
+        if (requests.isEmpty()) {
+            callback.accept(List.of());
+        }
+        Map<Integer, ReleaseOutcome> outcomesByIndex = new TreeMap<>();
+        IntStream.range(0, requests.size())
+                .forEach(index -> orders.addRequest(connectionId, requests.get(index), outcome -> {
+                    outcomesByIndex.put(index, outcome);
+                    if (outcomesByIndex.size() == requests.size()) {
+                        callback.accept(List.copyOf(outcomesByIndex.values()));
+                    }
+                }));
+    }
+
+    /** Passes the outcome to {@code callback}, possibly inside the call. */
+    void releasePayment(ReleaseRequest.ReversedPayment request, Consumer<ReleaseOutcome> callback) {
+        completions.addRequest(request.payment().spend().payee().key(), request, callback);
+    }
+
+    /** Clients take turns. A client is a connection, or the payee of a reversed payment. */
+    private final class RequestQueue {
+        private final FairShareLimiter<Object> openRequests = new FairShareLimiter<>();
+        private final RoundRobinQueue<Object, QueuedItem> queue = new RoundRobinQueue<>();
+        private boolean isScheduled;
+
+        void addRequest(Object client, ReleaseRequest request, Consumer<ReleaseOutcome> callback) {
+            Consumer<ReleaseOutcome> countingCallback = callback.andThen(ReleaseService.this::countOutcome);
+            if (!openRequests.tryAcquire(client, MAX_OPEN_REQUESTS)) {
+                countingCallback.accept(ReleaseOutcome.UNAVAILABLE);
+                return;
+            }
+            var item = new ReleaseRound.Item(request, countingCallback.andThen(_ -> openRequests.release(client)));
+            queue.addItem(client, new QueuedItem(item, environment.getMonotonicMillis() + MAX_WAIT_MILLIS));
+            if (!isScheduled) {
+                isScheduled = true;
+                environment.execute(this::startRound);
+            }
+        }
+
+        private void startRound() {
+            int remainingRangeCount = admission.isCongested() ? CONGESTED_ROUND_SIZE : ReleaseRequest.MAX_LIST_SIZE;
+            List<ReleaseRound.Item> items = new ArrayList<>();
+            while (remainingRangeCount > 0 && queue.getSize() > 0) {
+                QueuedItem queued = queue.removeNext();
+                if (queued.deadlineMillis < environment.getMonotonicMillis()) {
+                    queued.item.callback().accept(ReleaseOutcome.UNAVAILABLE);
+                } else {
+                    items.add(queued.item);
+                    remainingRangeCount -= queued.item.request().listRanges().size();
+                }
+            }
+            isScheduled = !items.isEmpty();
+            if (isScheduled) {
+                new ReleaseRound(roundContext).start(items);
+                environment.schedule(ROUND_INTERVAL, this::startRound);
+            }
+        }
+    }
+
+    private void countOutcome(ReleaseOutcome outcome) {
+        environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_gateway_releases_total",
+                        "Attempts to release coins.",
+                        "outcome",
+                        outcome.name().toLowerCase(Locale.ROOT))
+                .increment();
+    }
+}
