@@ -10,6 +10,7 @@ import java.util.Set;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.watchtower.FeedCursor;
 import org.signonce.protocol.api.watchtower.FeedPage;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
@@ -25,12 +26,17 @@ final class RecordingWatchtower {
     final Endpoint endpoint;
     final List<Evidence> evidence = new ArrayList<>();
     final Set<Hash> conflictSpendIds = new HashSet<>();
+    final List<Statement> statements = new ArrayList<>();
 
     private final Map<Hash, Set<PublicKey>> votersBySpend = new HashMap<>();
 
     RecordingWatchtower(Simulation simulation, String name) {
         endpoint = new Endpoint(name, name, 7000);
         Environment environment = simulation.addMachine(endpoint).boot();
+        environment.getNetwork().register(WatchtowerMethods.REPORT_STATEMENTS, (_, reported, responder) -> {
+            statements.addAll(reported);
+            responder.respond(Empty.INSTANCE);
+        });
         environment.getNetwork().register(WatchtowerMethods.REPORT_VOTES, (_, report, responder) -> {
             CertificateBundle bundle =
                     CertificateBundle.CODEC.decode(simulation.getNetworkId(), report.encodedBundle());

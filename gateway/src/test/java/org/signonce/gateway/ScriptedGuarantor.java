@@ -8,11 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.RoutingTable;
+import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
@@ -48,6 +52,7 @@ final class ScriptedGuarantor {
     Duration requestTime = Duration.ZERO;
 
     int requestedCount;
+    int statementRequestCount;
 
     /** False for a guarantor of a release that cannot mark reversals. */
     boolean canMark = true;
@@ -57,6 +62,7 @@ final class ScriptedGuarantor {
     private final RoutingTable table;
     private final Map<Hash, List<Spend>> spendsByLock = new HashMap<>();
     private final Set<Hash> reversedIds = new HashSet<>();
+    private final Set<Statement> statements = new HashSet<>();
     private long busyUntilNanos = Long.MIN_VALUE;
 
     ScriptedGuarantor(Simulation simulation, String organization, SigningKey key) {
@@ -69,6 +75,17 @@ final class ScriptedGuarantor {
         environment
                 .getNetwork()
                 .register(GuarantorMethods.VOTE, (_, request, reply) -> handleVote(request, false, reply));
+        environment.getNetwork().register(GuarantorMethods.REQUEST_STATEMENTS, (_, requests, reply) -> {
+            statementRequestCount += requests.size();
+            if (behavior == Behavior.UNAVAILABLE) {
+                reply.fail(ErrorCode.UNAVAILABLE, "scripted failure");
+            } else if (behavior != Behavior.SILENT) {
+                environment.schedule(
+                        delay,
+                        () -> reply.respond(
+                                requests.stream().map(this::answerRequest).toList()));
+            }
+        });
         environment.getNetwork().register(GuarantorMethods.MARK_REVERSED, (_, request, reply) -> {
             if (canMark) {
                 handleVote(request.voteRequest(), true, reply);
@@ -82,7 +99,9 @@ final class ScriptedGuarantor {
     boolean tryRecord(Spend spend) {
         List<Spend> recorded =
                 spendsByLock.computeIfAbsent(spend.inputs().getFirst().lockId(), _ -> new ArrayList<>());
-        return recorded.stream().noneMatch(spend::conflictsWith) && recorded.add(spend);
+        return recorded.stream().noneMatch(spend::conflictsWith)
+                && statements.stream().noneMatch(statement -> statement.deniesSpend(spend))
+                && recorded.add(spend);
     }
 
     /** Occupies the queue for {@code duration}, as a garbage collection would. */
@@ -106,6 +125,30 @@ final class ScriptedGuarantor {
         }
     }
 
+    private StatementAnswer answerRequest(ReleaseRequest request) {
+        return behavior == Behavior.FALSE_REFUSALS
+                ? new StatementAnswer.Refused(RefusalCode.CONFLICT)
+                : new StatementAnswer.Stated(
+                        request.listRanges().stream().map(this::signStatement).toList());
+    }
+
+    /** Lists the first recorded spend that overlaps {@code range}, or else the whole range as released. */
+    private Statement signStatement(Input range) {
+        Statement.Entry entry = spendsByLock.getOrDefault(range.lockId(), List.of()).stream()
+                .flatMap(spend -> spend.inputs().stream()
+                        .filter(range::overlaps)
+                        .map(input -> new Statement.Entry(input.offset(), input.end(), spend.id())))
+                .findFirst()
+                .orElse(new Statement.Entry(range.offset(), range.end(), Statement.RELEASED));
+        Statement statement = Statement.sign(networkId, range, List.of(entry), selectSigner());
+        statements.add(statement);
+        return statement;
+    }
+
+    private SigningKey selectSigner() {
+        return behavior == Behavior.INVALID_VOTES ? SigningKey.generate(environment.getRandom()) : key;
+    }
+
     private Hash findConflictingId(Spend spend) {
         return spendsByLock.getOrDefault(spend.inputs().getFirst().lockId(), List.of()).stream()
                 .filter(spend::conflictsWith)
@@ -126,8 +169,8 @@ final class ScriptedGuarantor {
                 refusals.add(new VoteRefusal(index, RefusalCode.CONFLICT, findConflictingId(spends.get(index))));
             }
         }
-        SigningKey signer = behavior == Behavior.INVALID_VOTES ? SigningKey.generate(environment.getRandom()) : key;
+
         return VoteResponse.sign(
-                networkId, signer, spends.stream().map(Spend::id).toList(), refusals, table);
+                networkId, selectSigner(), spends.stream().map(Spend::id).toList(), refusals, table);
     }
 }

@@ -29,8 +29,10 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
@@ -79,6 +81,12 @@ class EvidenceCommandTest {
                 .allMatch(name -> name.startsWith("operator-"));
         runCommand("evidence", "verify", file).requireSuccess();
         assertForgeriesRejected(verified.at("/entries/0/evidence").asText(), conflicting, network);
+        Path denialFile = Files.writeString(
+                cluster.resolve("denial.hex"), HexFormat.of().formatHex(encodeDenial(conflicting, Statement.RELEASED)));
+        assertThat(runCommand("evidence", "verify", denialFile, "--network", network)
+                        .requireSuccess()
+                        .stdout())
+                .contains("denied_vote", "operator-0");
     }
 
     /** The certificate has 100 coins that the real payment did not spend, and 280 that it did. */
@@ -116,7 +124,8 @@ class EvidenceCommandTest {
         flipped[50] ^= 1;
         Vote vote = certificate.votes().getFirst();
         byte[] sameSpendTwice = new Evidence.DoubleVote(certificate.spend(), vote, certificate.spend(), vote).encode();
-        for (byte[] forged : List.of(flipped, sameSpendTwice, new byte[] {1, 2})) {
+        for (byte[] forged :
+                List.of(flipped, sameSpendTwice, encodeDenial(certificate, certificate.id()), new byte[] {1, 2})) {
             Path file = Files.writeString(
                     network.resolveSibling("forged.hex"),
                     validHex + "\n" + HexFormat.of().formatHex(forged));
@@ -124,6 +133,15 @@ class EvidenceCommandTest {
             assertThat(result.exitCode()).isEqualTo(ExitCode.VIOLATION);
             assertThat(result.stderr()).contains("entry 2 is invalid");
         }
+    }
+
+    private static byte[] encodeDenial(Certificate certificate, Hash listedId) {
+        Statement statement = Statement.sign(
+                CLUSTER.getNetwork().parameters().networkId(),
+                certificate.spend().inputs().getFirst(),
+                List.of(new Statement.Entry(0, 1, listedId)),
+                CLUSTER.getDeployment().readOperatorKey(0));
+        return new Evidence.DeniedVote(certificate.spend(), certificate.votes().getFirst(), statement).encode();
     }
 
     private static Certificate certifyConflict(Spend paid, SigningKey owner) {

@@ -14,16 +14,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.VoteTree;
+import org.signonce.protocol.api.watchtower.FeedCursor;
+import org.signonce.protocol.api.watchtower.FeedPage;
+import org.signonce.protocol.api.watchtower.FeedQuery;
 import org.signonce.protocol.api.watchtower.VoteReport;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -81,6 +88,54 @@ class WatchtowerNodeTest {
 
         assertThat(feed).isEmpty();
         assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 7L);
+    }
+
+    @Test
+    void findsAVoteThatAStatementDeniesInEitherOrder() {
+        reportFrom(gateway, certify(0, 100, 0));
+        reportStatements(gateway, signStatement(0, Statement.RELEASED), signStatement(1, Statement.RELEASED));
+        reportFrom(rivalGateway, certify(149, 10, 1));
+
+        assertThat(listConvicted()).containsExactlyElementsOf(listOperators(0, 2));
+        assertThat(feed).hasOnlyElementsOfType(Evidence.DeniedVote.class);
+        FeedPage page = simulation
+                .<CallResult<FeedPage>>await(callback -> stranger.getNetwork()
+                        .call(
+                                WATCHTOWERS.getFirst(),
+                                WatchtowerMethods.READ_DOUBLE_VOTES,
+                                new FeedQuery(FeedCursor.START, false, 0),
+                                Duration.ofSeconds(1),
+                                callback))
+                .getOrThrow();
+        assertThat(page.evidence()).isEmpty();
+        assertThat(page.nextCursor().index()).isEqualTo(2);
+    }
+
+    @Test
+    void statementsConvictNobodyWithoutAVoteThatTheyDeny() {
+        Payment listed = network.createPayment(owner, lock, 50, 100);
+        Statement denial = signStatement(0, Statement.RELEASED);
+        Statement forged = new Statement(
+                network.networkId,
+                denial.operator(),
+                denial.range(),
+                denial.entries(),
+                listed.signedSpend().signature());
+        reportFrom(gateway, network.certify(listed, 0), certify(0, 50, 0, 1));
+
+        for (int repetition = 0; repetition < 3; repetition++) {
+            reportStatements(
+                    gateway,
+                    forged,
+                    signStatement(0, listed.id()),
+                    signStatement(1, listed.id()),
+                    signStatement(1, Statement.RELEASED));
+        }
+        reportStatements(stranger, signStatement(2, Statement.RELEASED));
+        reportFrom(gateway, certify(150, 50, 0, 1));
+
+        assertThat(feed).isEmpty();
+        assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 6L);
     }
 
     @Test
@@ -337,6 +392,21 @@ class WatchtowerNodeTest {
                 first.votes().getFirst(),
                 second.spend(),
                 second.votes().getFirst());
+    }
+
+    /** Returns a statement about the coins 0 to 199 that lists only the coins 50 to 149. */
+    private Statement signStatement(int operatorIndex, Hash spendId) {
+        return Statement.sign(
+                network.networkId,
+                new Input(lock.lock().computeId(network.networkId), 0, 200),
+                List.of(new Statement.Entry(50, 150, spendId)),
+                network.operatorKeys.get(operatorIndex));
+    }
+
+    private void reportStatements(Environment sender, Statement... statements) {
+        new WatchtowerClient(sender, directory)
+                .reportStatements(List.of(new CoinRelease(0, owner.getPublicKey(), List.of(statements))));
+        simulation.runFor(Duration.ofMillis(200));
     }
 
     private void reportFrom(Environment sender, Certificate... certificates) {

@@ -3,6 +3,7 @@ package org.signonce.gateway.settlement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.CertificateRequest;
@@ -14,6 +15,7 @@ import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.ReversalStatus;
@@ -24,6 +26,9 @@ import org.signonce.runtime.rpc.CallResult;
 /** One attempt to mark reversed spends of one committee at its guarantors, and to certify or release their coins. */
 final class CompletionRound {
     private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** After this time, a spend that k operators have answered without a quorum is released, although others may still vote. */
+    private static final Duration RELEASE_DELAY = Duration.ofMillis(300);
 
     private final Context context;
     private final CompletionWindow.Slot slot;
@@ -118,6 +123,15 @@ final class CompletionRound {
                 requests.stream().map(request -> request.proof).distinct().toList();
         context.receiver.collectCertificates(
                 requests, new CollectionPurpose.Completion(proofs), VOTE_TIMEOUT, this::handleResults);
+        context.environment.schedule(RELEASE_DELAY, this::releaseContestedSpends);
+    }
+
+    private void releaseContestedSpends() {
+        for (RoundRequest request : requests) {
+            if (!request.isDecided && request.needsCertificate && request.item.reversal.isMarked()) {
+                request.releaseCoins(outcome -> request.needsCertificate &= outcome != ReleaseOutcome.CONSUMED);
+            }
+        }
     }
 
     private void handleResults(List<CollectionResult<RoundRequest>> decided) {
@@ -129,6 +143,7 @@ final class CompletionRound {
         List<Item> unproven = new ArrayList<>();
         for (CollectionResult<RoundRequest> result : decided) {
             Item item = result.request().item;
+            result.request().isDecided = true;
             switch (result) {
                 case CollectionResult.Certified<RoundRequest> quorum
                 when quorum.request().needsCertificate -> certified.add(quorum);
@@ -166,14 +181,15 @@ final class CompletionRound {
         if (request.needsCertificate
                 && refused.finalRefusalCount() > 0
                 && (isRetryable || refused.code() == RefusalCode.CONFLICT)) {
-            context.releases.releasePayment(
-                    new ReleaseRequest.ReversedPayment(request.payment, request.proof), outcome -> {
-                        boolean needsRound = switch (outcome) {
-                            case HELD, UNAVAILABLE -> true;
-                            case CONSUMED, INVALID, LOCK_CLOSED -> isRetryable && !reversal.isMarked();
-                        };
-                        listener.onResult(reversal, needsRound ? obstacle : null);
-                    });
+            request.releaseCoins(outcome -> {
+                boolean needsRound = switch (outcome) {
+                    case UNAVAILABLE -> true;
+                    // The reversal of the other spend, or the wallet, starts the next release.
+                    case HELD -> isRetryable;
+                    case CONSUMED, INVALID, LOCK_CLOSED -> isRetryable && !reversal.isMarked();
+                };
+                listener.onResult(reversal, needsRound ? obstacle : null);
+            });
         } else if (isRetryable && (request.needsCertificate || !reversal.isMarked())) {
             listener.onResult(reversal, obstacle);
         } else {
@@ -190,14 +206,20 @@ final class CompletionRound {
         final Payment payment;
         final ReversalProof proof;
 
-        /** A spend whose certificate is on the ledger needs only the marks. */
-        final boolean needsCertificate;
+        /** A spend whose coins the ledger has consumed needs only the marks. */
+        boolean needsCertificate;
+
+        boolean isDecided;
 
         RoundRequest(Item item, Payment payment, ReversalProof proof, boolean needsCertificate) {
             this.item = item;
             this.payment = payment;
             this.proof = proof;
             this.needsCertificate = needsCertificate;
+        }
+
+        void releaseCoins(Consumer<ReleaseOutcome> callback) {
+            context.releases.releasePayment(new ReleaseRequest.ReversedPayment(payment, proof), callback);
         }
 
         @Override

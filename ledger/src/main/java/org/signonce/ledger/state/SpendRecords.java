@@ -102,6 +102,7 @@ final class SpendRecords {
         }
         List<SpendHistory.SpentRange> completed = new ArrayList<>(conflicts);
         MemberSet remainingVoters = arrival.getVoters();
+        int releaseCount = 0;
         for (SpendHistory.SpentRange conflict : conflicts) {
             remainingVoters = remainingVoters.subtract(conflict.voters());
         }
@@ -111,8 +112,8 @@ final class SpendRecords {
                 if (record.voters().intersects(remainingVoters)) {
                     remainingVoters = remainingVoters.subtract(record.voters());
                     completed.add(record);
-                } else if (record.isReleased() && completed.stream().noneMatch(SpendHistory.SpentRange::isReleased)) {
-                    // The statements of any one release convict 2k - n voters of an unvoided spend.
+                } else if (record.isReleased() && releaseCount++ < MAX_CONFLICTS) {
+                    // Each release alone convicts 2k - n voters of an unvoided spend.
                     completed.add(record);
                 }
             }

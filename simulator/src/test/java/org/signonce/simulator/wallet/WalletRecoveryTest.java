@@ -176,10 +176,7 @@ class WalletRecoveryTest {
         failTap(shop, second, 800);
         second.payAccepted(50);
 
-        assertThat(second.synchronizeRepeatedly(1, 850))
-                .extracting("spendable", "unsettled")
-                .containsExactly(150L, 700L);
-        assertThat(second.synchronizeRepeatedly(14, 850))
+        assertThat(second.synchronizeRepeatedly(2, 850))
                 .extracting("spendable", "account")
                 .containsExactly(150L, 700L);
         assertThat(first.synchronizeRepeatedly(1, 850).spendable()).isEqualTo(150);

@@ -18,9 +18,9 @@ public enum Outcome implements Encodable {
     SETTLED_TO_ACCOUNT(3),
     /** The inputs are spent. The spend was voided earlier, so the owner's account receives the amount. */
     RETURNED(4),
-    /** An input overlaps a settled spend. Live locks pay the other coins, and the rest is a claim against bonds. */
+    /** An input overlaps consumed coins. Live locks pay the other coins, and the rest is a claim against bonds. */
     CLAIMED(5),
-    /** An input overlaps a settled spend, and the spend was voided earlier: its other coins return to the owner. */
+    /** An input overlaps consumed coins, and the spend was voided earlier: its other coins return to the owner. */
     CLAIM_VOIDED(6),
     /** A reversal that arrived before the payee was credited. A later certificate credits the owner. */
     VOIDED(7),

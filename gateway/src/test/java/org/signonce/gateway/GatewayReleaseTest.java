@@ -1,0 +1,153 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Statement;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.ReleaseOutcome;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallResult;
+
+/** Releases at 5-of-7, for completions and for wallets. */
+class GatewayReleaseTest {
+    private final GatewayFixture fixture = new GatewayFixture(27, Map.of(), 1, new TestNetwork(27, 5, 7));
+    private final GatewayFixture.Payer payer = fixture.createPayer();
+    private final Payment payment = payer.signPayment();
+    private final Payment rival = payer.signConflict(payment);
+
+    @ParameterizedTest
+    @EnumSource(names = {"SILENT", "UNAVAILABLE", "INVALID_VOTES", "FALSE_REFUSALS"})
+    void splitCoinsReturnWithinASecondOfTheLastReversal(Behavior behavior) {
+        splitVotes();
+        fixture.setBehavior(behavior, 5, 6);
+        reversePayment(0, rival);
+        fixture.runBatches(5);
+        assertThat(getSpentAmount()).isZero();
+
+        reversePayment(1, payment);
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(getSpentAmount()).isEqualTo(GatewayFixture.PRICE);
+        fixture.runBatches(10);
+        assertThat(fixture.gateways)
+                .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
+        assertThat(fixture.watchtowers)
+                .allSatisfy(watchtower -> assertThat(watchtower.statements)
+                        .map(Statement::operator)
+                        .hasSameElementsAs(fixture.keys.committee.operators().subList(0, 5)));
+    }
+
+    @Test
+    void releaseOutlastsAnOutageOfOperatorsAndARestartOfTheGateways() {
+        splitVotes();
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0, 5, 6);
+        reversePayment(0, payment);
+        reversePayment(0, rival);
+        fixture.runBatches(10);
+        fixture.reconfigureGateways(Map.of());
+        assertThat(getSpentAmount()).isZero();
+
+        fixture.setBehavior(Behavior.HONEST, 0);
+        fixture.runBatches(5);
+
+        assertThat(getSpentAmount()).isEqualTo(GatewayFixture.PRICE);
+    }
+
+    @Test
+    void orderUsesTheStatementsOfSlowOperatorsWhenTheFirstOnesDoNotSuffice() {
+        fixture.guarantors.subList(0, 2).forEach(guarantor -> guarantor.tryRecord(payment.spend()));
+        fixture.guarantors.getLast().delay = Duration.ofMillis(800);
+
+        assertThat(releaseCoins(signOrder(payer.key, 0))).isEqualTo(ReleaseOutcome.CONSUMED);
+
+        assertThat(getSpentAmount()).isEqualTo(GatewayFixture.PRICE);
+    }
+
+    @Test
+    void orderCannotTakeBackAnAcceptedPayment() {
+        fixture.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES));
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        assertThat(releaseCoins(signOrder(payer.key, 0))).isEqualTo(ReleaseOutcome.HELD);
+
+        assertThat(getSpentAmount()).isZero();
+    }
+
+    @Test
+    void failedOrderReportsItsCause() {
+        assertThat(releaseCoins(signOrder(fixture.merchant, 0))).isEqualTo(ReleaseOutcome.INVALID);
+        assertThat(fixture.guarantors).allMatch(guarantor -> guarantor.statementRequestCount == 0);
+        fixture.stopLedger();
+        assertThat(releaseCoins(signOrder(payer.key, 0))).isEqualTo(ReleaseOutcome.UNAVAILABLE);
+        fixture.setBehavior(Behavior.FALSE_REFUSALS, 0, 1, 2);
+        assertThat(releaseCoins(signOrder(payer.key, 0))).isEqualTo(ReleaseOutcome.LOCK_CLOSED);
+    }
+
+    @Test
+    void floodOfOrdersIsPacedAndDelaysNoOtherRelease() {
+        GatewayClient cheater =
+                new GatewayClient(fixture.simulation.addClientMachine("cheater").boot());
+        GatewayFixture.Payer owner = fixture.createPayer();
+        List<ReleaseOutcome> outcomes = new ArrayList<>();
+        cheater.releaseCoins(
+                fixture.getGateway(0),
+                Collections.nCopies(5_000, ReleaseOrder.sign(fixture.keys.networkId, owner.lock, 0, 1, owner.key)),
+                GatewayFixture.LONG_TIMEOUT,
+                (_, outcome) -> outcomes.add(outcome));
+        long startMillis = fixture.getNowMillis();
+        fixture.simulation.runFor(Duration.ofMillis(20));
+
+        assertThat(releaseCoins(signOrder(payer.key, 1_000))).isEqualTo(ReleaseOutcome.CONSUMED);
+
+        assertThat(fixture.getNowMillis() - startMillis).isLessThan(200);
+        fixture.runBatches(3);
+        assertThat(outcomes).hasSize(5_000);
+        assertThat(fixture.guarantors.getFirst().statementRequestCount).isBetween(1_000, 1_500);
+    }
+
+    private void splitVotes() {
+        fixture.guarantors.subList(0, 3).forEach(guarantor -> guarantor.tryRecord(payment.spend()));
+        fixture.guarantors.subList(3, 5).forEach(guarantor -> guarantor.tryRecord(rival.spend()));
+    }
+
+    private void reversePayment(int gatewayIndex, Payment reversed) {
+        assertThat(fixture.reversePayment(gatewayIndex, new ReversalRequest(fixture.terminal, reversed))
+                        .isReversed())
+                .isTrue();
+    }
+
+    private ReleaseOrder signOrder(SigningKey key, long offset) {
+        return ReleaseOrder.sign(fixture.keys.networkId, payer.lock, offset, GatewayFixture.PRICE, key);
+    }
+
+    private ReleaseOutcome releaseCoins(ReleaseOrder order) {
+        return fixture.awaitOutcome(callback -> fixture.client.releaseCoins(
+                fixture.getGateway(0), List.of(order), GatewayFixture.LONG_TIMEOUT, callback));
+    }
+
+    private long getSpentAmount() {
+        Hash lockId = payment.spend().inputs().getFirst().lockId();
+        return fixture.simulation
+                .<CallResult<LockStatus>>await(
+                        callback -> fixture.ledger.getLock(0, payer.key.getPublicKey(), lockId, callback))
+                .getOrThrow()
+                .spentAmount();
+    }
+}
