@@ -116,7 +116,9 @@ class GatewayReversalTest {
 
         assertThat(reverse(fixture.terminal).state()).isEqualTo(State.VOIDED);
 
-        fixture.runBatches(1);
+        // The release asks the unavailable operator for 3 s.
+        fixture.runBatches(4);
+
         assertThat(fixture.gateways)
                 .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
     }

@@ -128,7 +128,7 @@ final class CompletionRound {
 
     private void releaseContestedSpends() {
         for (RoundRequest request : requests) {
-            if (!request.isDecided && request.needsCertificate && request.item.reversal.isMarked()) {
+            if (!request.isDecided && request.needsCertificate && request.hasQuorumOfAnswers) {
                 request.releaseCoins(outcome -> request.needsCertificate &= outcome != ReleaseOutcome.CONSUMED);
             }
         }
@@ -178,9 +178,14 @@ final class CompletionRound {
                 refused.finalRefusalCount() > 0 ? Obstacle.Kind.CONTESTED : Obstacle.Kind.OPERATORS,
                 refused.answeredMembers());
         boolean isRetryable = refused.code().isRetryable();
-        if (request.needsCertificate
+        boolean isContested = request.needsCertificate
                 && refused.finalRefusalCount() > 0
-                && (isRetryable || refused.code() == RefusalCode.CONFLICT)) {
+                && (isRetryable || refused.code() == RefusalCode.CONFLICT);
+        if (isContested && !request.hasQuorumOfAnswers) {
+            // The release succeeds only if an operator returns soon, so the queue does not wait for it.
+            request.releaseCoins(_ -> {});
+            listener.onResult(reversal, obstacle);
+        } else if (isContested) {
             request.releaseCoins(outcome -> {
                 boolean needsRound = switch (outcome) {
                     case UNAVAILABLE -> true;
@@ -210,6 +215,7 @@ final class CompletionRound {
         boolean needsCertificate;
 
         boolean isDecided;
+        boolean hasQuorumOfAnswers;
 
         RoundRequest(Item item, Payment payment, ReversalProof proof, boolean needsCertificate) {
             this.item = item;
@@ -231,6 +237,7 @@ final class CompletionRound {
         @Override
         public void onQuorumAnswered() {
             long nowMillis = context.environment.getMonotonicMillis();
+            hasQuorumOfAnswers = true;
             item.reversal.recordMarks(nowMillis);
             if (answeredCount++ == 0) {
                 slot.recordLatency(nowMillis - startMillis);

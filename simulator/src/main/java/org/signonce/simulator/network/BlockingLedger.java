@@ -2,15 +2,20 @@ package org.signonce.simulator.network;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PartitionStatus;
@@ -18,12 +23,16 @@ import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The issuer's and auditor's access to the ledger. Each method runs the simulation until the ledger answers. */
 public final class BlockingLedger {
+    private static final int RELEASE_ENTRY_TAG = 24;
+
     private final Testbed testbed;
     private final LedgerClient ledger;
     private long issuedAmount;
@@ -70,6 +79,44 @@ public final class BlockingLedger {
 
     public SealedBatch getBatch(int partition, long height) {
         return awaitResult(callback -> ledger.getBatch(partition, height, callback));
+    }
+
+    /** Returns the ranges of {@code owner} that the sealed batches have released, each with its height. */
+    Map<Input, Long> readReleaseHeights(PublicKey owner, long lastHeight) {
+        awaitConfirmed(lastHeight);
+        Map<Input, Long> heightsByRange = new LinkedHashMap<>();
+        for (int partition = 0; partition < testbed.scenario.settings().ledgerPartitionCount(); partition++) {
+            for (long height = 1; height <= lastHeight; height++) {
+                for (ByteReader entry : readEntries(partition, height, 0)) {
+                    if (entry.readByte() == RELEASE_ENTRY_TAG) {
+                        Hash lockId = Hash.readFrom(entry);
+                        Committee.readId(entry);
+                        IntervalSet coins = PublicKey.readFrom(entry).equals(owner)
+                                ? IntervalSet.readFrom(entry)
+                                : IntervalSet.EMPTY;
+                        for (int index = 0; index < coins.getIntervalCount(); index++) {
+                            heightsByRange.put(
+                                    new Input(
+                                            lockId, coins.getStart(index), coins.getEnd(index) - coins.getStart(index)),
+                                    height);
+                        }
+                    }
+                }
+            }
+        }
+        return heightsByRange;
+    }
+
+    private List<ByteReader> readEntries(int partition, long height, int cursor) {
+        ExportPage page = awaitResult(callback -> ledger.exportBatch(partition, height, cursor, callback));
+        List<ByteReader> entries = new ArrayList<>();
+        for (ByteReader reader = new ByteReader(testbed.networkId, page.entries()); reader.getRemaining() > 0; ) {
+            entries.add(new ByteReader(testbed.networkId, reader.readBytes("entry", Integer.MAX_VALUE)));
+        }
+        if (page.nextCursor() != 0) {
+            entries.addAll(readEntries(partition, height, page.nextCursor()));
+        }
+        return entries;
     }
 
     public AccountStatus getAccount(PublicKey account) {

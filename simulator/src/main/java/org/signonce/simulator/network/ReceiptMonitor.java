@@ -7,10 +7,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.signonce.protocol.BatchHeader;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.CoinRelease;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -19,6 +22,7 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.Message;
@@ -38,6 +42,8 @@ final class ReceiptMonitor {
     private final Map<PublicKey, List<DecidedSpend>> paidSpendsByOwner = new HashMap<>();
     private final Map<Long, BatchHeader> headers = new HashMap<>();
     private final Set<Hash> reversedSpendIds = new HashSet<>();
+    private final Set<Input> submittedRanges = new HashSet<>();
+    private final Set<Input> consumedRanges = new HashSet<>();
     private long sealedHeight;
 
     ReceiptMonitor(Testbed testbed, VoteMonitor votes) {
@@ -50,9 +56,10 @@ final class ReceiptMonitor {
         return decidedSpends.values();
     }
 
-    /** Returns whether the ledger holds both the certificate and the reversal of {@code spend}. */
+    /** Returns whether the ledger holds the reversal of {@code spend}, and its certificate or release. */
     boolean isReturned(Spend spend) {
-        return decidedSpends.containsKey(spend.id()) && reversedSpendIds.contains(spend.id());
+        return (isDecided(spend) || consumedRanges.containsAll(spend.inputs()))
+                && reversedSpendIds.contains(spend.id());
     }
 
     boolean isDecided(Spend spend) {
@@ -71,7 +78,26 @@ final class ReceiptMonitor {
         return sealedHeight;
     }
 
+    private void observeReleases(Message message) {
+        Optional<Receipt> receipt = message.findResponse(LedgerMethods.SUBMIT_RELEASES);
+        try {
+            List<CoinRelease> releases = CoinRelease.LIST_CODEC.decode(
+                    testbed.networkId, message.decodeRequest(LedgerMethods.SUBMIT_RELEASES));
+            for (int index = 0; index < releases.size(); index++) {
+                submittedRanges.add(releases.get(index).getRange());
+                if (receipt.isPresent() && receipt.get().decisions().get(index).outcome() == Outcome.APPLIED) {
+                    consumedRanges.add(releases.get(index).getRange());
+                }
+            }
+        } catch (DecodeException exception) {
+            testbed.require(receipt.isEmpty(), () -> "a malformed release has a receipt: " + exception.getMessage());
+        }
+    }
+
     private void observeMessage(Message message) {
+        if (message.hasMethod(LedgerMethods.SUBMIT_RELEASES)) {
+            observeReleases(message);
+        }
         message.findResponse(LedgerMethods.SUBMIT_CERTIFICATES)
                 .ifPresent(receipt ->
                         checkCertificates(message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES), receipt));
@@ -157,7 +183,11 @@ final class ReceiptMonitor {
                 () -> "the ledger took spend %s, which has no quorum".formatted(spend.id()));
         if (!SPENDING_OUTCOMES.contains(outcome)) {
             testbed.require(
-                    testbed.scenario.operators().allowsDoubleCertificates(spend.committeeId()),
+                    testbed.scenario.operators().allowsDoubleCertificates(spend.committeeId())
+                            || (outcome == Outcome.CLAIM_VOIDED
+                                    && spend.inputs().stream()
+                                            .anyMatch(input ->
+                                                    submittedRanges.stream().anyMatch(input::overlaps))),
                     () -> "P2: spend %s is a second certificate, with too few equivocators".formatted(spend.id()));
             return;
         }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
@@ -109,6 +110,12 @@ final class SpendAudit {
         List<Certified> entries = certified.values().stream()
                 .filter(entry -> entry.spend().owner().equals(wallet.getKey()))
                 .toList();
+        Map<Input, Long> releaseHeights = ledger.readReleaseHeights(
+                wallet.getKey(),
+                entries.stream()
+                        .mapToLong(entry -> entry.decision().height())
+                        .max()
+                        .orElse(0));
         Map<Hash, BitSet> namedCoins = new HashMap<>();
         for (Certified entry : entries) {
             long height = entry.decision().height();
@@ -122,9 +129,13 @@ final class SpendAudit {
             long minAmount = countOtherCoins(
                     liveInputs,
                     entries,
-                    other -> !other.equals(entry) && other.decision().height() <= height);
+                    other -> !other.equals(entry) && other.decision().height() <= height,
+                    listReleasedRanges(releaseHeights, height));
             long maxAmount = countOtherCoins(
-                    liveInputs, entries, other -> other.decision().height() < height);
+                    liveInputs,
+                    entries,
+                    other -> other.decision().height() < height,
+                    listReleasedRanges(releaseHeights, height - 1));
             long amount = entry.getConsumedAmount();
             testbed.require(
                     minAmount <= amount && amount <= maxAmount,
@@ -135,6 +146,11 @@ final class SpendAudit {
                 testbed.counters.increment("partial_payments");
             }
         }
+        releaseHeights
+                .keySet()
+                .forEach(range -> namedCoins
+                        .getOrDefault(range.lockId(), new BitSet())
+                        .clear((int) range.offset(), (int) range.end()));
         long consumedAmount =
                 entries.stream().mapToLong(Certified::getConsumedAmount).sum();
         long namedAmount =
@@ -145,14 +161,22 @@ final class SpendAudit {
                         "certificates name %d coins of live locks, which paid %d", namedAmount, consumedAmount));
     }
 
-    /** Returns how many coins of {@code inputs} are in no entry that matches {@code precedes}. */
-    private static long countOtherCoins(List<Input> inputs, List<Certified> entries, Predicate<Certified> precedes) {
+    private static List<Input> listReleasedRanges(Map<Input, Long> releaseHeights, long maxHeight) {
+        return releaseHeights.entrySet().stream()
+                .filter(release -> release.getValue() <= maxHeight)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns how many coins of {@code inputs} are neither {@code released} nor in an entry that matches {@code precedes}. */
+    private static long countOtherCoins(
+            List<Input> inputs, List<Certified> entries, Predicate<Certified> precedes, List<Input> released) {
         long count = 0;
         for (Input input : inputs) {
             BitSet taken = new BitSet();
-            entries.stream()
-                    .filter(precedes)
-                    .flatMap(entry -> entry.spend().inputs().stream())
+            Stream.concat(
+                            released.stream(),
+                            entries.stream().filter(precedes).flatMap(entry -> entry.spend().inputs().stream()))
                     .filter(other -> other.lockId().equals(input.lockId()))
                     .filter(other -> other.offset() < input.end() && input.offset() < other.end())
                     .forEach(other -> taken.set((int) Math.max(0, other.offset() - input.offset()), (int)
