@@ -181,8 +181,8 @@ final class CompletionRound {
         boolean isContested = request.needsCertificate
                 && refused.finalRefusalCount() > 0
                 && (isRetryable || refused.code() == RefusalCode.CONFLICT);
-        if (isContested && !request.hasQuorumOfAnswers) {
-            // The release succeeds only if an operator returns soon, so the queue does not wait for it.
+        if (isContested && reversal.obstacle != null && reversal.obstacle.kind() != Obstacle.Kind.CONTESTED) {
+            // Uncontested reversals may be queued behind this one, so its result does not wait for the release.
             request.releaseCoins(_ -> {});
             listener.onResult(reversal, obstacle);
         } else if (isContested) {
