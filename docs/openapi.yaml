@@ -348,7 +348,7 @@ components:
         operator: {$ref: "#/components/schemas/Hex"}
         owner: {$ref: "#/components/schemas/Hex"}
         first_spend_id: {$ref: "#/components/schemas/Hex"}
-        second_spend_id: {$ref: "#/components/schemas/Hex"}
+        second_spend_id: {$ref: "#/components/schemas/Hex", description: The conflicting spend or the statement that denies the first.}
         evidence: {$ref: "#/components/schemas/Hex", description: The input of `signonce evidence verify`.}
     Error:
       type: object

@@ -13,7 +13,7 @@ denied every unvoided spend of it. Its core passed a model check. Marks, instant
     ReleaseRequest  = 1: byte, ReleaseOrder | 2: byte, Payment, ReversalProof
     Entry           = start, end - start, spendId: hash            a whole exact record
     Statement       = operator: key, range: Input, list<Entry>, signature     over H("statement", Input, list<Entry>)
-    Release         = committeeId, owner: key, list<Statement>     all of one range
+    CoinRelease     = committeeId, owner: key, list<Statement>     all of one range
     Evidence        = 1: byte, ... as before | 2: byte, Spend, VoteSection with one vote, Statement
     export entry 24 = lockId, committeeId, owner: key, coins: IntervalSet, list<memberIndex, list<Entry>>
 
@@ -23,8 +23,8 @@ A statement has 0 to 32 sorted, disjoint entries, each of which overlaps its ran
 |---|---|---|
 | gateway 409 `release_coins` | up to 32 `ReleaseOrder`s | one byte each: 0 `consumed`, 1 `held`, 2 `unavailable`, 3 `invalid`, 4 `lock_closed` |
 | guarantor 105 `request_statements` | up to 32 `ReleaseRequest`s | for each, a refusal code, or 0 and one `Statement` per range |
-| ledger 303 `submit_releases` | `bytes` holding up to 32 `Release`s | `Receipt`: `applied` (no coin of the range is left), 9 `partly_applied`, or a refusal |
-| watchtower 504 `report_statements` | `Release`s | nothing |
+| ledger 303 `submit_releases` | `bytes` holding up to 32 `CoinRelease`s | `Receipt`: `applied` (no coin of the range is left), 9 `partly_applied`, or a refusal |
+| watchtower 504 `report_statements` | `Statement`s | nothing |
 | ledger 345 `poll_evidence_v2`, watchtower 503 `read_feed_v2` | as 322 and 501 | both kinds of evidence. 320, 322 and 501 omit the new kind, which 0.2.0 cannot decode |
 
 One departure from R27: a statement also signs the requested range. The range denies nothing. Without it, whoever holds k statements of a lock could
@@ -34,7 +34,7 @@ ask the ledger about any other range of it, and learn how much is spent. It also
 
 **Gateway.** It is the only collector. It validates a request, asks all n operators, and submits as soon as it has k statements, so silent operators cost no
 time. While coins remain it submits again with each further statement, for up to 3 s. It reports all statements to the watchtowers. It stores nothing new: a
-completion stays in its outbox until its coins are consumed, and a wallet repeats its order.
+completion stays in its outbox until the ledger has decided on its release, and a wallet repeats its order.
 
 **Guarantor.** `RELEASED` is an ordinary exact record, so logs, copies, unions, limits and coalescing need no change, and a node of 0.2.0 in the same shard stores it and refuses over it.
 
@@ -80,3 +80,25 @@ The invariant: *an operator that signs entry (s, e, id) never votes, before or a
 
 A gateway starts a bounded number of releases every 50 ms, fewer while payments are congested, and queues wallets' orders apart from completions. A guarantor
 validates one call at a time, outside the votes' queue, and pauses in proportion to its work. A range adds at most 32 records, under the limits of all records.
+
+## Reviews
+
+Two independent model reviews read this design against the code before it was merged. Neither found a way to create value or to pay a coin twice.
+
+| Finding | Answer |
+|---|---|
+| A cheater leaves one spend unvoided, so its rival's completion is `held` for 30 days and fills the outbox | A held completion ends if no quorum can form. The other spend's reversal, or the wallet, starts the next release |
+| With two silent operators and a split of 3 to 2, a quorum stays possible, and the release waits for the 2 s timeout of the marks | It starts 300 ms into the round if k operators have answered |
+| A voided spend can have a certificate and a release, so `claim_voided` occurs on an honest network | It yields no evidence and no alert. The simulation took it for a second certificate, and now knows better |
+| All releases share one ID, so a later certificate is compared with only one | Up to five are read. Each alone convicts 2k-n voters |
+| `find_conflicts` must not read a release as a bundle | It skips them. So a lone vote is compared with a statement only while a watchtower holds the statement |
+| A settled spend in the feed turns a partly overlapping record into an interval | Left as it is. At most n-k honest operators hold such a record. A mark instead would answer a double spend with `reversed`, which skips the watchtower's conflict query and the gateway's check for a retry |
+| The feed's mark for a release has that effect too | Accepted. The k members that denied the spend answer `conflict`, and the spend was accepted only if 2k-n lied |
+| Only the owner may void a spend to its own lock, never after a claim, and never as a refund | It is a separate path with those checks |
+| A submission can carry 64 invalid statements of one member | Only a member's first statement is verified |
+| If the first 32 records are held, a repeated order never reaches the rest | The wallet orders smaller ranges |
+
+## What failed
+
+A completion first waited for its release before it reported to its queue. A contested probe then kept honest reversals behind it waiting for the 3 s of retries,
+which `ReversalBacklogTest` caught. A probe of an uncontested lane now reports at once.

@@ -151,13 +151,12 @@ final class SubmissionVerifier {
         return new Verified(new Command.ReleaseCoins(accepted), refusals);
     }
 
-    /** Returns the first valid statement of each member of {@code committee}. */
+    /** Returns the first statement of each member of {@code committee}, if it is valid. */
     private static List<Statement> selectStatements(CoinRelease release, Committee committee) {
         Set<PublicKey> remainingMembers = new HashSet<>(committee.operators());
         List<Statement> selected = new ArrayList<>();
         for (Statement statement : release.statements()) {
-            if (remainingMembers.contains(statement.operator()) && statement.verify()) {
-                remainingMembers.remove(statement.operator());
+            if (remainingMembers.remove(statement.operator()) && statement.verify()) {
                 selected.add(statement);
             }
         }
