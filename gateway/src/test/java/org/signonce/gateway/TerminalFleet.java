@@ -29,7 +29,7 @@ final class TerminalFleet {
 
     final GatewayFixture fixture;
 
-    private final Bottleneck bottleneck;
+    private final int capacityPerSecond;
     private final RandomGenerator random;
     private final List<Payer> payers = new ArrayList<>();
     private final List<Gate> gates = new ArrayList<>();
@@ -74,8 +74,19 @@ final class TerminalFleet {
     }
 
     TerminalFleet(Bottleneck bottleneck, double ignoreAdviceShare) {
-        this.bottleneck = bottleneck;
-        fixture = new GatewayFixture(1, Map.of("min_payments_in_flight", MIN_PAYMENTS_IN_FLIGHT));
+        this(
+                new GatewayFixture(1, Map.of("min_payments_in_flight", MIN_PAYMENTS_IN_FLIGHT)),
+                bottleneck.capacityPerSecond,
+                ignoreAdviceShare);
+        fixture.gatewayMachines.forEach(machine -> machine.setCpuCosts(bottleneck.gatewayCosts));
+        fixture.guarantors.forEach(guarantor ->
+                fixture.simulation.getMachines().get(guarantor.endpoint).setCpuCosts(bottleneck.guarantorCosts));
+    }
+
+    /** Without CPU costs. {@code capacityPerSecond} is then only the unit of the load. */
+    TerminalFleet(GatewayFixture fixture, int capacityPerSecond, double ignoreAdviceShare) {
+        this.fixture = fixture;
+        this.capacityPerSecond = capacityPerSecond;
         random = fixture.simulation.getRandom();
         // Equally many payers prefer each gateway, so that the capacity does not depend on the seed.
         while (payers.size() < PAYER_COUNT) {
@@ -96,16 +107,13 @@ final class TerminalFleet {
             fixture.simulation.<Integer>await(host::connect);
             gates.add(new Gate(host, credential));
         }
-        fixture.gatewayMachines.forEach(machine -> machine.setCpuCosts(bottleneck.gatewayCosts));
-        fixture.guarantors.forEach(guarantor ->
-                fixture.simulation.getMachines().get(guarantor.endpoint).setCpuCosts(bottleneck.guarantorCosts));
     }
 
     /** Lets new shoppers arrive at {@code load} times the capacity. Their retries add to that rate. */
     Interval runLoad(double load, int durationSeconds) {
         interval = new Interval(durationSeconds);
         Duration duration = Duration.ofSeconds(durationSeconds);
-        for (int index = 0; index < load * bottleneck.capacityPerSecond * durationSeconds; index++) {
+        for (int index = 0; index < load * capacityPerSecond * durationSeconds; index++) {
             fixture.simulation.schedule(
                     Duration.ofNanos(random.nextLong(duration.toNanos())),
                     () -> startTap(random.nextInt(TERMINAL_COUNT), 0));

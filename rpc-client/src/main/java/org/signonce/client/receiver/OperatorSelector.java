@@ -11,6 +11,9 @@ final class OperatorSelector {
     /** What failing every payment of a round adds to a latency sample. */
     private static final double FAILURE_PENALTY_MILLIS = 200;
 
+    /** A member that fails is useless as a surplus, and a silent one would retain every round until its call times out. */
+    private static final double MAX_SURPLUS_LATENCY_MILLIS = 0.9 * FAILURE_PENALTY_MILLIS;
+
     private static final double LATENCY_GAIN = 0.25;
 
     /** A member that has not been selected for this long is added to a round, to renew its estimate. */
@@ -57,7 +60,8 @@ final class OperatorSelector {
         MemberSet quorum = MemberSet.EMPTY;
         MemberSet probes = MemberSet.EMPTY;
         for (int member : rankMembers()) {
-            boolean isInQuorum = quorum.size() < quorumSize;
+            boolean isInQuorum =
+                    quorum.size() < (latenciesMillis[member] < MAX_SURPLUS_LATENCY_MILLIS ? quorumSize : requiredVotes);
             if (!excluded.contains(member) && (isInQuorum || nowMillis >= nextProbeMillis[member])) {
                 nextProbeMillis[member] = nowMillis + PROBE_INTERVAL_MILLIS;
                 if (isInQuorum) {
@@ -91,6 +95,11 @@ final class OperatorSelector {
         double sampleMillis =
                 Math.min(latencyMillis + failureRatio * FAILURE_PENALTY_MILLIS, 2 * FAILURE_PENALTY_MILLIS);
         latenciesMillis[member] += LATENCY_GAIN * (sampleMillis - latenciesMillis[member]);
+    }
+
+    /** Notes that {@code member} has not answered yet. That never improves its estimate. */
+    void recordLateness(int member, double assumedLatencyMillis) {
+        recordSample(member, Math.max(latenciesMillis[member], assumedLatencyMillis), 0);
     }
 
     void addOutstandingPayments(int member, int count) {

@@ -144,7 +144,7 @@ final class VoteRound<T extends CertificateRequest> {
             return;
         }
         // A silent operator gives no sample of its own until its call times out.
-        lateMembers.stream().forEach(member -> selector.recordSample(member, 2.0 * usedHedgeDelay.toMillis(), 0));
+        lateMembers.stream().forEach(member -> selector.recordLateness(member, 2.0 * usedHedgeDelay.toMillis()));
         context.hedgedRounds.add(isHedged ? 0 : 1);
         isHedged = true;
         hedgeTimer = context.environment.schedule(usedHedgeDelay, this::hedgeLateMembers);
