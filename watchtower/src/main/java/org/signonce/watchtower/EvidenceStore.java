@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.signonce.protocol.Evidence;
@@ -34,6 +35,7 @@ final class EvidenceStore {
     private final Map<PublicKey, Integer> loggedCountByOperator = new HashMap<>();
     private final List<Evidence> published = new ArrayList<>();
     private final List<Evidence> convictions = new ArrayList<>();
+    private final List<RecordLog.Entry> durableEntries = new ArrayList<>();
     private final Set<Poll> polls = new LinkedHashSet<>();
 
     private record Poll(
@@ -46,6 +48,7 @@ final class EvidenceStore {
         this.feedId = environment.getRandom().nextLong() | 1;
         log.replay(log.getStartPosition(), entry -> {
             Evidence evidence = Evidence.CODEC.decode(networkId, entry.payload());
+            durableEntries.add(entry);
             loggedIds.add(EvidenceId.of(evidence));
             publish(evidence, loggedCountByOperator.merge(evidence.operator(), 1, Integer::sum) == 1);
         });
@@ -58,8 +61,22 @@ final class EvidenceStore {
             return false;
         }
         loggedCountByOperator.put(evidence.operator(), loggedCount + 1);
-        log.append(evidence.encode(), () -> publish(evidence, loggedCount == 0));
+        var entry = new RecordLog.Entry(log.getEndPosition(), evidence.encode());
+        log.append(entry.payload(), () -> {
+            durableEntries.add(entry);
+            publish(evidence, loggedCount == 0);
+        });
         return true;
+    }
+
+    /** Writes the records from {@code position} on again, from memory. */
+    void repairLog(long position) {
+        Objects.requireNonNull(environment.getStorage().getOpenLogs().get(LOG_NAME))
+                .rewrite(
+                        durableEntries.stream()
+                                .filter(entry -> entry.position() >= position)
+                                .toList(),
+                        () -> {});
     }
 
     void awaitDurable(Runnable onDurable) {

@@ -17,6 +17,7 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Network;
@@ -44,6 +45,7 @@ public final class WatchtowerNode implements Node {
     private final LedgerLink ledger;
     private final OverlapDetector detector;
     private final PublicReportQueue publicReports;
+    private final StorageScrubber scrubber;
     private @Nullable EvidenceStore feed;
     private int verifyingSubmissionCount;
 
@@ -73,6 +75,8 @@ public final class WatchtowerNode implements Node {
         this.detector =
                 new OverlapDetector(environment, networkId, operators, index, this::addEvidence, ledger::queryConflict);
         this.publicReports = new PublicReportQueue(environment, networkId, detector, publicSource);
+        this.scrubber =
+                new StorageScrubber(environment, (_, position) -> getFeed().repairLog(position));
     }
 
     /** Creates the evidence log. A replacement needs nothing else: it reads earlier evidence from the ledger. */
@@ -87,6 +91,7 @@ public final class WatchtowerNode implements Node {
         // The previous process may have stopped between publishing a conviction and submitting it.
         openedFeed.listConvictions().forEach(this::convictOperator);
         ledger.start();
+        scrubber.start();
         scheduleTick();
 
         Network network = environment.getNetwork();
@@ -121,6 +126,7 @@ public final class WatchtowerNode implements Node {
                 getFeed().listConvictions().stream()
                         .map(evidence -> evidence.operator().toString())
                         .toList());
+        status.put("damaged_files", scrubber.getDamagedFiles());
         return status;
     }
 

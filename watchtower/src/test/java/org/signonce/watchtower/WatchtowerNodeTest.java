@@ -36,6 +36,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.DelayRange;
@@ -88,6 +89,23 @@ class WatchtowerNodeTest {
 
         assertThat(feed).isEmpty();
         assertThat(firstNode.getStatus()).containsEntry("indexed_ranges", 7L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "0.2", "0.999"})
+    void repairsDamageToItsLogWhileItRuns(double relativeOffset) {
+        for (int operatorIndex = 0; operatorIndex < 3; operatorIndex++) {
+            reportFrom(gateway, certify(0, 100, operatorIndex), certify(0, 100, operatorIndex));
+        }
+        SimulatedDisk disk = getMachine(0).getDisk();
+        String fileName = "evidence.0000000000000000.log";
+        disk.corruptByte(fileName, (int) (relativeOffset * disk.getFileSize(fileName)));
+
+        simulation.runFor(StorageScrubber.PASS_DELAY.multipliedBy(2));
+
+        assertThat(firstNode.getStatus()).containsEntry("damaged_files", List.of());
+        getMachine(0).losePower();
+        assertThat(startWatchtower(getMachine(0), false).getStatus()).containsEntry("evidence_count", 3);
     }
 
     @Test

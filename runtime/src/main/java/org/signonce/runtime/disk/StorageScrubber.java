@@ -58,9 +58,13 @@ public final class StorageScrubber {
         Metrics metrics = environment.getMetrics();
         scrubbedBytes = metrics.getCounter(
                 "signonce_storage_scrubbed_bytes_total", "Stored bytes whose checksums were verified.");
-        damageCounter = metrics.getCounter("signonce_storage_damage_total", "Files in which damage was found.");
+        damageCounter = getDamageCounter(metrics);
         metrics.registerGauge(
                 "signonce_storage_damaged_files", "Files with damage that is not yet repaired.", damagedFiles::size);
+    }
+
+    public static Counter getDamageCounter(Metrics metrics) {
+        return metrics.getCounter("signonce_storage_damage_total", "Files in which damage was found.");
     }
 
     public void start() {

@@ -35,14 +35,18 @@ import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's Ratis server behind an event-loop interface. Ratis's calls may block, so they run on a bounded pool and
  * their results return to the event loop.
  */
 final class RaftRegister {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftRegister.class);
     private static final int MAX_THREADS = 32;
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(5);
@@ -98,6 +102,7 @@ final class RaftRegister {
         serve(RaftMethods.INSTALL_SNAPSHOT, request -> request.getServerRequest(), RaftReceiver::installSnapshot);
         serve(RaftMethods.START_ELECTION, request -> request.getServerRequest(), RaftReceiver::startElection);
         supervise();
+        scrubSnapshot();
     }
 
     /** Closes the Ratis server and then runs {@code onStopped} on the event loop. */
@@ -196,6 +201,22 @@ final class RaftRegister {
                 environment.halt("the shard map in %s could not be opened".formatted(directory.root()), e);
             }
         });
+    }
+
+    private void scrubSnapshot() {
+        runOnPool(
+                peer -> CompletableFuture.completedFuture(
+                        ((RegisterStateMachine) peer.division().getStateMachine()).repairSnapshot()),
+                result -> {
+                    if (result instanceof CallResult.Success<Boolean>(Boolean wasDamaged) && wasDamaged) {
+                        StorageScrubber.getDamageCounter(environment.getMetrics())
+                                .increment();
+                        LOGGER.error("the snapshot in {} was damaged, and is repaired", directory.root());
+                    }
+                    if (!stopped) {
+                        environment.schedule(SUPERVISION_INTERVAL, this::scrubSnapshot);
+                    }
+                });
     }
 
     private void scheduleSupervision() {

@@ -66,11 +66,21 @@ final class RegisterStateMachine extends BaseStateMachine {
         }
     }
 
+    /** A snapshot's file, and the encoded value and checksum that it should hold. */
+    private record StoredSnapshot(Path file, byte[] bytes) {
+        void writeFile() throws IOException {
+            try (var output = new AtomicFileOutputStream(file.toFile())) {
+                output.write(bytes);
+            }
+        }
+    }
+
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final RaftDirectory directory;
     private final Consumer<Value> onValue;
     private final BiConsumer<String, Throwable> onFatalError;
     private Value value = Value.EMPTY;
+    private @Nullable StoredSnapshot latestSnapshot;
 
     RegisterStateMachine(RaftDirectory directory, Consumer<Value> onValue, BiConsumer<String, Throwable> onFatalError) {
         this.directory = directory;
@@ -156,15 +166,28 @@ final class RegisterStateMachine extends BaseStateMachine {
     public synchronized long takeSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
         Path file = storage.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
-        byte[] content = value.encode().toByteArray();
-        try (var output = new AtomicFileOutputStream(file.toFile())) {
-            output.write(content);
-            output.write(computeChecksum(content));
-        }
+        ByteString content = value.encode();
+        latestSnapshot = new StoredSnapshot(
+                file,
+                content.concat(ByteString.copyFrom(computeChecksum(content.toByteArray())))
+                        .toByteArray());
+        latestSnapshot.writeFile();
         var fileInfo = new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile()));
         directory.syncAll();
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, last));
         return last.getIndex();
+    }
+
+    /** Writes the latest snapshot again if its file is damaged, which would prevent a restart. Returns whether it did. */
+    synchronized boolean repairSnapshot() throws IOException {
+        if (latestSnapshot == null
+                || getLifeCycleState() != LifeCycle.State.RUNNING
+                || Arrays.equals(Files.readAllBytes(latestSnapshot.file()), latestSnapshot.bytes())) {
+            return false;
+        }
+        latestSnapshot.writeFile();
+        directory.syncAll();
+        return true;
     }
 
     private synchronized void loadSnapshot() throws IOException {
@@ -179,6 +202,7 @@ final class RegisterStateMachine extends BaseStateMachine {
             throw new IOException("the checksum of shard map snapshot %s is wrong".formatted(file));
         }
         value = Value.decode(ByteString.copyFrom(content));
+        latestSnapshot = new StoredSnapshot(file, bytes);
         setLastAppliedTermIndex(snapshot.getTermIndex());
         if (value.version() > 0) {
             onValue.accept(value);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
@@ -127,14 +129,7 @@ class RaftRegisterTest {
     @Test
     void refusesToStartWithAPurgedLogAndNoReadableSnapshot() throws Exception {
         startFollower();
-        LogEntryProto previous = null;
-        // Each term starts a segment, and only whole segments are purged.
-        for (int index = 0; index < 3 * SNAPSHOT_INTERVAL_ENTRIES; index++) {
-            LogEntryProto entry = createEntry(index + 1, index, encodeValue(index + 1));
-            appendUntilAnswered(createAppend(index + 1, previous, index, entry));
-            previous = entry;
-        }
-        waitUntil(() -> !Files.exists(dataDirectory.resolve("shard-map/" + GROUP_ID + "/current/log_0-0")));
+        appendUntilPurged();
         stopFollower();
         try (Stream<Path> paths = Files.walk(dataDirectory)) {
             for (Path path :
@@ -146,6 +141,40 @@ class RaftRegisterTest {
         startFollower();
 
         assertHalted("no readable snapshot");
+    }
+
+    @Test
+    void repairsADamagedSnapshotBeforeTheNextStart() throws Exception {
+        startFollower();
+        appendUntilPurged();
+        stopFollower();
+        // Without a leader, the restarted peer applies its snapshot and writes no other.
+        appliedVersion.set(0);
+        startFollower();
+        waitUntil(() -> appliedVersion.get() > 0);
+        long version = appliedVersion.getAndSet(0);
+
+        Files.writeString(
+                dataDirectory.resolve("shard-map/%s/sm/snapshot.%d_%d".formatted(GROUP_ID, version, version - 1)),
+                "damaged",
+                StandardOpenOption.WRITE);
+
+        waitUntil(
+                () -> StorageScrubber.getDamageCounter(environment.getMetrics()).getValue() > 0);
+        stopFollower();
+        startFollower();
+        waitUntil(() -> appliedVersion.get() == version);
+    }
+
+    private void appendUntilPurged() throws Exception {
+        LogEntryProto previous = null;
+        // Each term starts a segment, and only whole segments are purged.
+        for (int index = 0; index < 3 * SNAPSHOT_INTERVAL_ENTRIES; index++) {
+            LogEntryProto entry = createEntry(index + 1, index, encodeValue(index + 1));
+            appendUntilAnswered(createAppend(index + 1, previous, index, entry));
+            previous = entry;
+        }
+        waitUntil(() -> !Files.exists(dataDirectory.resolve("shard-map/" + GROUP_ID + "/current/log_0-0")));
     }
 
     private void startFollower() {
