@@ -165,8 +165,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector -Xmx4g</argLine>
-          <!-- One test JVM per 10 cores, and at least one: a test may start a cluster of 30 processes. -->
-          <forkCount>0.1C</forkCount>
+          <!-- One test JVM per 5 cores, and at least one: a test may start a cluster of 30 processes. -->
+          <forkCount>0.2C</forkCount>
+          <!-- A fixed order, in which RollingUpgradeTest, the longest, starts early. -->
+          <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <!-- No test asserts a speed, and a warm-up would take most of each cluster's start. -->

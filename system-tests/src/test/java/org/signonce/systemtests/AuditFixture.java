@@ -18,19 +18,9 @@ abstract class AuditFixture {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path workDirectory;
 
-    /** {@link TypeScriptSdkTest} may rebuild the checkout's SDK at the same time. */
     @BeforeAll
     static void buildSdkCopy() throws Exception {
-        runProcess(
-                Path.of("../sdk/typescript"),
-                "cp",
-                "-R",
-                "src",
-                "package.json",
-                "package-lock.json",
-                "tsconfig.json",
-                sdkDirectory);
-        runProcess(sdkDirectory, "npm", "ci", "--prefer-offline");
+        SdkCopy.buildIn(sdkDirectory);
     }
 
     /** A script that times out is killed before it stops its cluster. */

@@ -24,13 +24,13 @@ import org.signonce.testkit.run.Scenario;
 
 /** Runs the TypeScript SDK's wallets and terminal in a process that is killed again and again, and records their taps. */
 final class TypeScriptClients implements Scenario {
-    private static final Path SDK = Path.of("..", "sdk", "typescript").toAbsolutePath();
     private static final long TERMINAL_ID = 1L << 40;
     private static final int ACCEPTANCES_PER_PROCESS = 25;
     private static final int MIN_KILL_COUNT = 2;
 
     private final CountDownLatch stopRequested = new CountDownLatch(1);
     private RunContext context;
+    private Path sdkDirectory;
     private Path directory;
     private RunContext.RunningTask load;
 
@@ -38,7 +38,7 @@ final class TypeScriptClients implements Scenario {
 
     @Override
     public void configureCluster(RunContext runContext) throws Exception {
-        runProcess(SDK, "npm", "ci", "--prefer-offline");
+        sdkDirectory = SdkCopy.buildIn(runContext.resolveScratchDirectory("sdk"));
     }
 
     @Override
@@ -49,7 +49,7 @@ final class TypeScriptClients implements Scenario {
                 directory.resolve("terminal.key"),
                 context.getMerchants().issueTerminalCredential(0, TERMINAL_ID).toApiKey());
         Files.createFile(directory.resolve("events"));
-        runProcess(SDK, createCommand("prepare").toArray());
+        runProcess(sdkDirectory, createCommand("prepare").toArray());
     }
 
     @Override
@@ -66,7 +66,7 @@ final class TypeScriptClients implements Scenario {
     public void stop() throws Exception {
         stopRequested.countDown();
         load.await();
-        runProcess(SDK, createCommand("finish").toArray());
+        runProcess(sdkDirectory, createCommand("finish").toArray());
         HistoryWriter history = context.createHistoryWriter("typescript");
         List<Event> events = Files.readAllLines(directory.resolve("events")).stream()
                 .map(this::parseEvent)
@@ -105,7 +105,7 @@ final class TypeScriptClients implements Scenario {
         long expectedCount = countAcceptances() + ACCEPTANCES_PER_PROCESS;
         Path logFile = directory.resolve("load.log");
         Process process = new ProcessBuilder(createCommand("run"))
-                .directory(SDK.toFile())
+                .directory(sdkDirectory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
