@@ -139,7 +139,8 @@ public final class LedgerNode implements Node {
         SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());
         SubmissionService submissionService = new SubmissionService(environment, started, submissions);
         submissionService.register();
-        new QueryService(environment, started, submissions).register();
+        QueryService queries = new QueryService(environment, started, submissions);
+        queries.register();
         new SpendFeedService(environment, started).register();
         new ConflictService(environment, started).register();
         NetworkParameters parameters = routing.directory().parameters();
@@ -151,6 +152,7 @@ public final class LedgerNode implements Node {
         LedgerMetrics.registerGauges(environment.getMetrics(), started, submissions);
         started.recover(() -> {
             facts.start(environment, started);
+            queries.startIndexing();
             if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {
                 new BatchCoordinator(environment, started)
                         .start(

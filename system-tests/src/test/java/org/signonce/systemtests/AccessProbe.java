@@ -31,6 +31,7 @@ import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -47,10 +48,14 @@ import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.MovementQuery;
+import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.api.ledger.PaymentFeedQuery;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendFeedCursor;
@@ -147,6 +152,18 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_SPEND_DETAILS, spends);
         callMethod(LedgerMethods.PROVE_REVERSALS, spends);
         callMethod(LedgerMethods.FIND_CONFLICTS, spends);
+        callMethod(
+                GatewayMethods.FIND_PAYMENT,
+                new PaymentLookup(credential, payment.spend().paymentId()));
+        callMethod(
+                LedgerMethods.FIND_PAYMENTS,
+                PaymentQuery.parseId(null, payment.id().toString()));
+        for (PublicKey payee :
+                List.of(ownKey.getPublicKey(), payment.spend().payee().key())) {
+            callMethod(
+                    LedgerMethods.FIND_PAYMENTS,
+                    PaymentQuery.parseId(payee, payment.id().toString()));
+        }
         callMethod(GatewayMethods.GET_PAYMENT_STATUS, List.of(new StatusRequest(credential, payment.spend())));
         callMethod(GatewayMethods.COMPLETE_SPENDS, List.of(new CompletionRequest(payment.signedSpend(), List.of())));
         callMethod(GuarantorMethods.VOTE, new VoteRequest(Integer.MAX_VALUE, List.of(payment)));
@@ -208,6 +225,10 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_ACCOUNT, account);
         callMethod(LedgerMethods.GET_ACCOUNT_DETAILS, account);
         callMethod(LedgerMethods.GET_CLAIM_TOTALS, account);
+        callMethod(
+                LedgerMethods.READ_PAYMENT_FEED,
+                new PaymentFeedQuery(account, null, PaymentEvent.Position.createStartOfBatch(1), 10));
+        callMethod(LedgerMethods.GET_NOTES, new NoteQuery(account, List.of(Hash.ZERO)));
         callMethod(LedgerMethods.GET_MOVEMENTS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));
         callMethod(LedgerMethods.GET_OWNER_LOCKS, new OwnerLocksRequest(0, account, null));
         callMethod(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, new ReversalKeyQuery(account, null, 10));

@@ -71,6 +71,8 @@ class PrivacySystemTest {
                         "get_reversal_key_accounts",
                         "get_closed_lock_numbers",
                         "get_claim_totals",
+                        "read_payment_feed",
+                        "get_notes",
                         "set_access_policy"))
                 .allSatisfy(name -> assertThat(joinAnswers(answersBefore, "ledger." + name))
                         .contains("FORBIDDEN")

@@ -3,6 +3,7 @@ package org.signonce.gateway.rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.payment.PaymentOrigin;
@@ -15,6 +16,7 @@ import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
@@ -79,6 +81,12 @@ public final class GatewayRpcServer {
         network.register(
                 GatewayMethods.GET_PAYMENT_STATUS,
                 (_, requests, responder) -> settlements.getPaymentStatuses(requests, responder::respond));
+        network.register(
+                GatewayMethods.FIND_PAYMENT,
+                (_, lookup, responder) -> settlements.findPayment(
+                        lookup.credential(),
+                        new PaymentQuery(lookup.credential().merchant(), List.of(), List.of(lookup.paymentId()), true),
+                        result -> result.map(PaymentHistory::getSpend).sendTo(responder)));
         network.register(
                 GatewayMethods.GET_TIME_BOUND,
                 (_, _, responder) -> timeBound

@@ -11,22 +11,28 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Validation;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
 
 /**
  * Serves reversals, refunds and status queries, independently of the transport. Used on the event loop.
@@ -84,6 +90,50 @@ public final class SettlementService {
         BiConsumer<List<StatusRequest>, Consumer<List<SettlementOutcome>>> work = (admitted, onAnswered) ->
                 fetchStatuses(admitted.stream().map(StatusRequest::spend).toList(), onAnswered);
         serveRequests(requests, request -> request.credential().merchant(), check, work, callback);
+    }
+
+    /**
+     * Returns the payment that {@code query} selects among those that {@code credential} may see. Of several spends with one
+     * payment ID, it is the one that is not reversed. See {@link GatewayMethods#FIND_PAYMENT} for the failures.
+     */
+    public void findPayment(
+            GatewayCredential credential, PaymentQuery query, Consumer<CallResult<PaymentHistory>> callback) {
+        if (!authorizer.isAuthentic(credential)) {
+            callback.accept(
+                    new CallResult.Failure<>(ErrorCode.UNAUTHENTICATED, RefusalCode.UNAUTHENTICATED.getDescription()));
+        } else if (!openRequests.tryAcquire(credential.merchant(), MAX_OPEN_REQUESTS)) {
+            callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, RefusalCode.OVERLOADED.getDescription()));
+        } else {
+            ledger.getMerchantQueries().findPayments(query, result -> {
+                openRequests.release(credential.merchant());
+                callback.accept(
+                        switch (result) {
+                            case CallResult.Success<List<PaymentHistory>>(List<PaymentHistory> found) ->
+                                selectPayment(credential, found);
+                            case CallResult.Failure<List<PaymentHistory>> failure -> failure.cast();
+                        });
+            });
+        }
+    }
+
+    private CallResult<PaymentHistory> selectPayment(GatewayCredential credential, List<PaymentHistory> found) {
+        List<PaymentHistory> visible = found.stream()
+                .filter(payment ->
+                        !(authorizer.checkPayee(credential, payment.getSpend()) instanceof Validation.Refused))
+                .toList();
+        if (visible.isEmpty()) {
+            return new CallResult.Failure<>(
+                    ErrorCode.NOT_FOUND, "the ledger holds no such payment for this credential");
+        }
+        if (visible.size() > 1 && !visible.get(1).isReversed()) {
+            return new CallResult.Failure<>(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "several payments have this payment_id; name one by its spend_id, such as %s or %s"
+                            .formatted(
+                                    visible.get(0).getSpend().id(),
+                                    visible.get(1).getSpend().id()));
+        }
+        return new CallResult.Success<>(visible.getFirst());
     }
 
     /** Returns whether this gateway can reverse and refund the payments to {@code account}. */

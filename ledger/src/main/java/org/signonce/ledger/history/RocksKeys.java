@@ -15,6 +15,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -30,14 +31,16 @@ final class RocksKeys implements SortedKeys {
 
     private static final byte[] EMPTY_VALUE = {};
 
-    private final LRUCache cache = new LRUCache(CACHE_BYTES);
+    private final LRUCache cache;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final Options options = new Options();
     private final ReadOptions searchOptions = new ReadOptions().setPrefixSameAsStart(true);
-    private final WriteOptions writeOptions = new WriteOptions().setSync(true);
+    private final WriteOptions writeOptions = new WriteOptions();
     private final RocksDB database;
 
-    private RocksKeys(String dataDirectory, boolean discardsContent) throws IOException {
+    private RocksKeys(String path, long cacheBytes, boolean isSynced, boolean discardsContent) throws IOException {
+        cache = new LRUCache(cacheBytes);
+        writeOptions.setSync(isSynced);
         options.setCreateIfMissing(true)
                 .useFixedLengthPrefixExtractor(PREFIX_BYTES)
                 .setWriteBufferSize(WRITE_BUFFER_BYTES)
@@ -58,9 +61,9 @@ final class RocksKeys implements SortedKeys {
                         .setCacheIndexAndFilterBlocks(true));
         try {
             if (discardsContent) {
-                RocksDB.destroyDB(dataDirectory + DIRECTORY_NAME, options);
+                RocksDB.destroyDB(path, options);
             }
-            database = RocksDB.open(options, dataDirectory + DIRECTORY_NAME);
+            database = RocksDB.open(options, path);
         } catch (RocksDBException exception) {
             closeOptions();
             throw new IOException(exception);
@@ -68,6 +71,23 @@ final class RocksKeys implements SortedKeys {
     }
 
     static RocksKeys open(String dataDirectory, boolean discardsContent) throws IOException {
+        loadLibrary(dataDirectory);
+        return new RocksKeys(dataDirectory + DIRECTORY_NAME, CACHE_BYTES, /* isSynced= */ true, discardsContent);
+    }
+
+    /** Opens a database at {@code path} whose writes cause no fsync, and which is seldom read. */
+    static RocksKeys openUnsynced(String dataDirectory, String path, boolean discardsContent) throws IOException {
+        loadLibrary(dataDirectory);
+        return new RocksKeys(path, CACHE_BYTES / 8, /* isSynced= */ false, discardsContent);
+    }
+
+    static boolean isCorruption(IOException exception) {
+        return exception.getCause() instanceof RocksDBException cause
+                && cause.getStatus() != null
+                && cause.getStatus().getCode() == Status.Code.Corruption;
+    }
+
+    private static void loadLibrary(String dataDirectory) throws IOException {
         try {
             // In the temporary directory, each killed process would leave its own copy of the library.
             NativeLibraryLoader.getInstance().loadLibrary(dataDirectory);
@@ -75,7 +95,6 @@ final class RocksKeys implements SortedKeys {
             // The data directory is mounted noexec, and the next call uses the temporary directory.
         }
         RocksDB.loadLibrary();
-        return new RocksKeys(dataDirectory, discardsContent);
     }
 
     @Override

@@ -104,6 +104,14 @@ public final class Partition {
         return new HistoryLoader(store, () -> history, environment.getStorage().createIoQueue());
     }
 
+    StreamStore getStore() {
+        return store;
+    }
+
+    long getHistoryLineage() {
+        return history.getExtent().lineage();
+    }
+
     ReadSet createReadSet() {
         return history.createReadSet();
     }

@@ -61,6 +61,8 @@ public final class QueryService {
     /** Separate, so that long account statements cannot delay exports. */
     private final LogReader movementReader;
 
+    private final PaymentQueries payments;
+
     private final MigrationPacer migrationPacer = new MigrationPacer();
     private final LongPolls statusPolls;
     private final LongPolls evidencePolls;
@@ -76,6 +78,7 @@ public final class QueryService {
         loader = partition.createLoader();
         logReader = new LogReader(partition.createLoader());
         movementReader = new LogReader(partition.createLoader());
+        payments = new PaymentQueries(environment, partition);
         statusPolls = new LongPolls(
                 environment, () -> partition.getView().getArchive().getSealedHeight());
         evidencePolls = new LongPolls(
@@ -87,6 +90,11 @@ public final class QueryService {
                 .getCounter(
                         "signonce_ledger_overloaded_queries_total",
                         "Queries refused because too many were outstanding");
+    }
+
+    /** Requires that the partition has recovered. */
+    public void startIndexing() {
+        payments.startIndexing();
     }
 
     public void register() {
@@ -140,6 +148,11 @@ public final class QueryService {
                         partition.getView().getRegistry().describe().toNarrowFormat()));
         serve(LedgerMethods.GET_REGISTRY_DETAILS, _ -> new CallResult.Success<>(describeRegistry()));
         serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
+        serveAsync(LedgerMethods.FIND_PAYMENTS, payments::findPayments);
+        serveAsync(LedgerMethods.READ_PAYMENT_FEED, payments::readFeed);
+        serve(
+                LedgerMethods.GET_NOTES,
+                query -> new CallResult.Success<>(partition.getState().findNotes(query)));
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
 
         serveAsync(

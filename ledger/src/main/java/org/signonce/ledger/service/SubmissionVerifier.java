@@ -182,6 +182,7 @@ final class SubmissionVerifier {
                     Operation.MoveReturns _,
                     Operation.Reverse _,
                     Operation.Refund _,
+                    Operation.AddNote _,
                     Operation.PostBond _,
                     Operation.ReleaseBond _,
                     Operation.RegisterReversalKey _,

@@ -15,6 +15,7 @@ import org.signonce.protocol.crypto.PublicKey;
 final class Entries {
     static final int BOND_POSTING_TAG = 5;
     static final int REVERSAL_TAG = 6;
+    static final int REFUND_TAG = 7;
     static final int CLAIM_PAYMENT_TAG = 10;
 
     private Entries() {}
@@ -57,8 +58,10 @@ final class Entries {
     }
 
     static Encodable encodeRefund(Hash operationId, long amount, Spend spend) {
-        return writer ->
-                writer.writeByte(7).write(operationId).writeVarint(amount).write(spend);
+        return writer -> writer.writeByte(REFUND_TAG)
+                .write(operationId)
+                .writeVarint(amount)
+                .write(spend);
     }
 
     static Encodable encodeRefundPayment(Hash spendId, PublicKey payer, PublicKey owner, long amount) {

@@ -1,6 +1,7 @@
 package org.signonce.ledger.state;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.Committee;
@@ -14,6 +15,8 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** Authorizes and applies signed operations, each at most once. */
@@ -26,6 +29,7 @@ final class OperationRunner {
     private final LockTable locks;
     private final ReclaimQueue reclaims;
     private final Bonds bonds;
+    private final Notes notes;
     private final RegistryReplica registry;
     private final Reversals reversals;
     private final AcquirerOperations acquirers;
@@ -44,6 +48,7 @@ final class OperationRunner {
         locks = data.locks();
         reclaims = data.reclaims();
         bonds = data.bonds();
+        notes = new Notes(parameters.networkId(), data);
         registry = data.registry();
         acquirers = new AcquirerOperations(data);
         rules = data.rules();
@@ -71,6 +76,7 @@ final class OperationRunner {
                 runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
             case Operation.CollectReturns _, Operation.MoveReturns _ -> batch.decide(Outcome.INVALID_TERMS);
             case Operation.Refund refund -> runRefund(signed, refund, 0);
+            case Operation.AddNote note -> batch.decide(notes.addNote(signer, note));
             case Operation.RegisterReversalKey registration ->
                 runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.bindAccount(signer, registration));
             case Operation.RevokeReversalKey revocation ->
@@ -127,10 +133,24 @@ final class OperationRunner {
         if (decision == null) {
             decision = batch.decide(action.get());
             if (recordsRefusal || !decision.outcome().isRefusal()) {
-                historyIndex.put(HistoryIndex.Kind.OPERATION, signed.id(), decision);
+                historyIndex.put(HistoryIndex.Kind.OPERATION, signed.id(), encodeRecord(decision, signed.nonce()));
             }
         }
         return decision;
+    }
+
+    private static Encodable encodeRecord(Decision decision, long nonce) {
+        return writer -> writer.write(decision).writeLong(nonce);
+    }
+
+    @Nullable
+    Long findNonce(Hash operationId) {
+        ByteReader stored = historyIndex.find(HistoryIndex.Kind.OPERATION, operationId, reader -> reader);
+        if (stored == null) {
+            return null;
+        }
+        Decision.readFrom(stored);
+        return stored.getRemaining() > 0 ? Long.valueOf(stored.readLong()) : null;
     }
 
     private Decision runAsIssuer(SignedOperation signed, Supplier<Outcome> action) {

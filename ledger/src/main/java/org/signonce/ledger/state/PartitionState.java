@@ -14,6 +14,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.EarlyReversalPage;
+import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionSummary;
@@ -97,6 +98,7 @@ public final class PartitionState {
                 && (operation instanceof Operation.RegisterAcquirer
                         || operation instanceof Operation.RotateReversalKey
                         || (operation instanceof Operation.Reverse reverse && Reversals.isToOwnLock(reverse.spend()))
+                        || operation instanceof Operation.AddNote
                         || (operation instanceof Operation.RegisterCommittee(Committee committee)
                                 && !committee.fitsNarrowFormat()));
     }
@@ -125,6 +127,15 @@ public final class PartitionState {
 
     public EarlyReversalPage getEarlyReversals(PageRequest request) {
         return new EarlyReversalScanner(parameters, data, this::getBlockPointers).readPage(request);
+    }
+
+    public List<String> findNotes(NoteQuery query) {
+        return new Notes(parameters.networkId(), data).findTexts(query);
+    }
+
+    /** Returns the nonce of an operation that has run, or null if an earlier release stored its decision. */
+    public @Nullable Long findOperationNonce(Hash operationId) {
+        return operationRunner.findNonce(operationId);
     }
 
     public boolean hasDueReclaims() {
@@ -325,7 +336,8 @@ public final class PartitionState {
         return closedBatch == null || closedBatch.getSummary() != null ? getClosedHeight() : getClosedHeight() - 1;
     }
 
-    private LongArrayList getBlockPointers(long height) {
+    /** Returns the history pointers of the {@link ExportBlock}s of a batch that is sealed, closed or open. */
+    public LongArrayList getBlockPointers(long height) {
         if (height <= data.archive().getSealedHeight()) {
             return data.archive().readBlockPointers(data.archive().readContents(height));
         }

@@ -67,6 +67,7 @@ final class Prefetcher {
         switch (signed.operation()) {
             case Operation.Reclaim reclaim -> data.locks().find(reclaim.lockId());
             case Operation.Reverse reverse -> prefetchDecisions(reverse.spend());
+            case Operation.AddNote note -> new Notes(networkId, data).prefetchNote(note);
             default -> index.prefetch(HistoryIndex.Kind.OPERATION, signed.id());
         }
         if (signed.operation() instanceof Operation.Refund refund) {

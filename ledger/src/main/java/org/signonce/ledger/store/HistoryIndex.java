@@ -26,6 +26,8 @@ public final class HistoryIndex {
         OPERATION(1),
         CLOSED_LOCK(2),
         SPEND_ANNOTATION(3),
+        NOTE(20),
+        ACCOUNT_WITH_NOTES(21),
         EVIDENCE(4),
         REFUND(5);
 

@@ -1,5 +1,6 @@
 package org.signonce.ledger.store;
 
+import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -20,6 +21,12 @@ public final class HistoryLoader {
     private final StreamStore store;
     private final Supplier<HistoryFile> history;
     private final IoQueue reads;
+
+    /** A blocking computation. Each source retains what it has read, so a long task takes a new one for each part. */
+    @FunctionalInterface
+    public interface HistoryTask<T> {
+        T run(Supplier<HistorySource> sources) throws IOException;
+    }
 
     public HistoryLoader(StreamStore store, Supplier<HistoryFile> history, IoQueue reads) {
         this.store = store;
@@ -62,6 +69,12 @@ public final class HistoryLoader {
     /** Runs {@code task} off the event loop, with a function that returns the durable command at a log position. */
     public <T> void readLog(Function<LongFunction<byte[]>, T> task, Consumer<CallResult<T>> callback) {
         submit(reader -> task.apply(position -> MirroredLog.readCommand(reader, position)), callback);
+    }
+
+    /** Runs {@code task} off the event loop, where it can read blobs and committed commands. */
+    public <T> void readHistory(HistoryTask<T> task, Consumer<CallResult<T>> callback) {
+        HistoryFile file = history.get();
+        submit(reader -> task.run(() -> file.createReadSet().attachReader(reader)), callback);
     }
 
     private <T> void submit(StreamStore.Task<T> task, Consumer<CallResult<T>> callback) {

@@ -56,6 +56,12 @@ public final class ReadSet implements HistorySource {
         missedLookups.add(lookup);
     }
 
+    /** Makes every read block instead of missing. The event loop must not use this set afterwards. */
+    ReadSet attachReader(StreamReader blockingReader) {
+        reader = blockingReader;
+        return this;
+    }
+
     /** Blocks. */
     ReadSet loadMissedLookups(StreamReader blockingReader) {
         reader = blockingReader;

@@ -23,7 +23,10 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementQuery;
+import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.PaymentFeedQuery;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
@@ -64,6 +67,10 @@ public final class AccessTable {
     private static final Audience<OperatorAnnouncement> ADMINISTRATOR = new Audience<>(
             "its administrator",
             (principal, announcement) -> principal.isAdministratorOf(announcement.getOrganization()));
+    private static final Audience<PaymentQuery> NAMED_PAYEE = new Audience<>(
+            "owner, its acquirer",
+            (principal, query) -> query.payee() != null
+                    && (principal.holdsKey(query.payee()) || principal.isAcquirerOf(query.payee())));
     private static final Audience<List<LockReference>> LOCK_OPERATOR =
             new Audience<>("its operator", AccessTable::servesLocks);
     private static final Audience<List<Spend>> SPEND_PARTY = new Audience<>(
@@ -121,6 +128,9 @@ public final class AccessTable {
                     restrictToAccount(LedgerMethods.GET_ACCOUNT_DETAILS, account -> account),
                     restrict(LedgerMethods.GET_SPEND_DETAILS, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),
                     restrictToAccount(LedgerMethods.GET_MOVEMENTS, MovementQuery::account),
+                    restrict(LedgerMethods.FIND_PAYMENTS, List.of(NAMED_PAYEE, AUDITOR)),
+                    restrictToAccount(LedgerMethods.READ_PAYMENT_FEED, PaymentFeedQuery::payee),
+                    restrictToAccount(LedgerMethods.GET_NOTES, NoteQuery::account),
                     restrictToAccount(LedgerMethods.GET_CLAIM_TOTALS, account -> account),
                     restrict(LedgerMethods.PROVE_REVERSALS, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),
                     restrictToHolder(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, ReversalKeyQuery::reversalKey),
@@ -134,6 +144,7 @@ public final class AccessTable {
                     define(GatewayMethods.GET_TIME_BOUND, Kind.TERMINAL, ANYONE),
                     define(GatewayMethods.REVERSE_PAYMENTS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.REFUND_PAYMENTS, Kind.TERMINAL, API_KEY),
+                    define(GatewayMethods.FIND_PAYMENT, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.GET_PAYMENT_STATUS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.COMPLETE_SPENDS, Kind.OPEN, BEARER),
                     define(GatewayMethods.RELEASE_COINS, Kind.OPEN, BEARER),

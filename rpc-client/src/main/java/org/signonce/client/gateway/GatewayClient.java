@@ -9,11 +9,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.RefundRequest;
@@ -135,6 +137,12 @@ public final class GatewayClient {
             Duration timeout,
             OutcomeCallback<SettlementOutcome> callback) {
         callSettlementMethod(gateway, GatewayMethods.GET_PAYMENT_STATUS, requests, timeout, callback);
+    }
+
+    /** See {@link GatewayMethods#FIND_PAYMENT}. */
+    public void findPayment(
+            Endpoint gateway, PaymentLookup lookup, Duration timeout, Consumer<CallResult<Spend>> callback) {
+        environment.getNetwork().call(gateway, GatewayMethods.FIND_PAYMENT, lookup, timeout, callback);
     }
 
     /** Asks for the completion of voided spends. */

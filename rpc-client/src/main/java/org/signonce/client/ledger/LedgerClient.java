@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
@@ -370,18 +369,16 @@ public final class LedgerClient {
 
     /** Returns the sums over the claims of {@code payee} in all partitions that track them. */
     public void getClaimTotals(PublicKey payee, Consumer<CallResult<ClaimTotals>> callback) {
-        new PartitionedCall<Integer, ClaimTotals>(
-                        IntStream.range(0, routing.getPartitionCount()).boxed().toList(),
-                        _ -> 1,
-                        1,
-                        (partition, _, onAnswered) -> caller.call(
-                                partition,
-                                LedgerMethods.GET_CLAIM_TOTALS,
-                                payee,
-                                result -> onAnswered.accept(result.map(List::of))),
+        getMerchantQueries()
+                .callAllPartitions(
+                        LedgerMethods.GET_CLAIM_TOTALS,
+                        _ -> payee,
                         result -> callback.accept(
-                                result.map(totals -> totals.stream().reduce(ClaimTotals.ZERO, ClaimTotals::add))))
-                .start(environment, Integer::intValue);
+                                result.map(totals -> totals.stream().reduce(ClaimTotals.ZERO, ClaimTotals::add))));
+    }
+
+    public MerchantQueries getMerchantQueries() {
+        return new MerchantQueries(environment, routing, caller);
     }
 
     public void getReversalKeyAccounts(

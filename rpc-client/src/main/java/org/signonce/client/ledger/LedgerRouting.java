@@ -38,6 +38,7 @@ public record LedgerRouting(NetworkDirectory directory) {
     public int getOperationPartition(SignedOperation signed) {
         return switch (signed.operation()) {
             case Operation.Issue issue -> getAccountPartition(issue.account());
+            case Operation.AddNote note -> getAccountPartition(note.account());
             case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _ ->
                 getAccountPartition(signed.signer());
             case Operation.Reclaim reclaim -> getLockPartition(reclaim.committeeId(), signed.signer());

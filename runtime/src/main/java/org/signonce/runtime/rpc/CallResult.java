@@ -1,5 +1,6 @@
 package org.signonce.runtime.rpc;
 
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.signonce.protocol.rpc.ErrorCode;
 
@@ -14,6 +15,16 @@ public sealed interface CallResult<R> {
         public <T> Failure<T> cast() {
             return new Failure<>(code, message);
         }
+    }
+
+    /** Returns a callback that passes a value to {@code onSuccess}, and a failure to {@code callback}. */
+    static <T, R> Consumer<CallResult<T>> forwardFailure(Consumer<CallResult<R>> callback, Consumer<T> onSuccess) {
+        return result -> {
+            switch (result) {
+                case Success<T>(T value) -> onSuccess.accept(value);
+                case Failure<T> failure -> callback.accept(failure.cast());
+            }
+        };
     }
 
     /** Transforms the value of a success and preserves a failure. */

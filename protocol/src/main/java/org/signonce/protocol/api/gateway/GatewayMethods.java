@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -60,6 +61,13 @@ public final class GatewayMethods {
             Access.PUBLIC,
             createBatchCodec(StatusRequest::readFrom),
             SETTLEMENT_OUTCOMES);
+
+    /**
+     * Returns the spend that refunds and status queries name. Fails with {@code NOT_FOUND} until the tap has reached the
+     * ledger, and with {@code FAILED_PRECONDITION} if several payments with that ID are paid.
+     */
+    public static final Method<PaymentLookup, Spend> FIND_PAYMENT = new Method<>(
+            415, "gateway.find_payment", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Codec.of(Spend::readFrom));
 
     /**
      * Completes voided spends, for any caller. The outcome is {@code VOIDED} if the gateway has taken on the work or the

@@ -172,6 +172,19 @@ public final class LedgerMethods {
     public static final Method<MovementQuery, MovementPage> GET_MOVEMENTS =
             define(329, "get_movements_v2", Codec.of(MovementQuery::readFrom), Codec.of(MovementPage::readFrom));
 
+    /** Every partition holds the events of its own spends. The oldest is first. */
+    public static final Method<PaymentQuery, List<PaymentEvent>> FIND_PAYMENTS = define(
+            350,
+            "find_payments",
+            Codec.of(PaymentQuery::readFrom),
+            Codec.of(PaymentEvent::readFrom).toListCodec("event count", PaymentQuery.MAX_EVENTS));
+
+    public static final Method<PaymentFeedQuery, PaymentFeedPage> READ_PAYMENT_FEED =
+            define(351, "read_payment_feed", Codec.of(PaymentFeedQuery::readFrom), Codec.of(PaymentFeedPage::readFrom));
+
+    public static final Method<NoteQuery, List<String>> GET_NOTES =
+            define(352, "get_notes", Codec.of(NoteQuery::readFrom), NoteQuery.ANSWER_CODEC);
+
     /** Takes a payee. Every partition holds the claims of its own spends. */
     public static final Method<PublicKey, ClaimTotals> GET_CLAIM_TOTALS =
             define(330, "get_claim_totals", PublicKey.CODEC, Codec.of(ClaimTotals::readFrom));

@@ -1,5 +1,6 @@
 package org.signonce.protocol.api.ledger;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.signonce.protocol.Arguments;
@@ -28,6 +29,11 @@ public sealed interface Operation extends Encodable {
             case CollectReturns.TAG -> new CollectReturns(Committee.readId(reader), Hash.readFrom(reader));
             case MoveReturns.TAG ->
                 new MoveReturns(Committee.readId(reader), Payee.readFrom(reader), reader.readVarint());
+            case AddNote.TAG ->
+                new AddNote(
+                        PublicKey.readFrom(reader),
+                        Hash.readFrom(reader),
+                        reader.readString("note", AddNote.MAX_BYTES));
             case PostBond.TAG -> new PostBond(PublicKey.readFrom(reader), reader.readVarint());
             case ReleaseBond.TAG -> new ReleaseBond(PublicKey.readFrom(reader));
             case RegisterReversalKey.TAG -> new RegisterReversalKey(PublicKey.readFrom(reader));
@@ -175,6 +181,24 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeVarint(committeeId).write(payee).writeVarint(amount);
+        }
+    }
+
+    /**
+     * Stores a merchant's own {@code text} about {@code subject}, such as the order reference of a tap. The first text stays.
+     * A note moves no money and is in no batch. The account's reversal key signs.
+     */
+    record AddNote(PublicKey account, Hash subject, String text) implements Operation {
+        public static final int MAX_BYTES = 1024;
+        private static final int TAG = 30;
+
+        public AddNote {
+            Arguments.requireInRange("note length", text.getBytes(StandardCharsets.UTF_8).length, 1, MAX_BYTES);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(account).write(subject).writeString(text);
         }
     }
 

@@ -1,0 +1,148 @@
+package org.signonce.ledger.service;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.signonce.ledger.history.BlockLocation;
+import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.history.PaymentIndex;
+import org.signonce.ledger.state.StoredPaymentEvent;
+import org.signonce.ledger.store.HistoryLoader;
+import org.signonce.ledger.store.HistorySource;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.api.ledger.PaymentFeedPage;
+import org.signonce.protocol.api.ledger.PaymentFeedQuery;
+import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+
+/** Answers lookups and feed queries from the {@link PaymentIndex}. An answer covers all that preceded its query. */
+final class PaymentQueries {
+    /** Bounds the work for one page of a payee whose payments are a small part of each block. */
+    private static final int MAX_DECODED_EVENTS = 32_768;
+
+    private record StoredPage(List<StoredPaymentEvent> events, PaymentEvent.Position next, boolean hasMore) {}
+
+    @FunctionalInterface
+    private interface PageReader {
+        StoredPage readPage(Supplier<HistorySource> sources, PaymentEvent.Position end) throws IOException;
+    }
+
+    private final Partition partition;
+    private final NetworkId networkId;
+    private final PaymentIndex index;
+    private final PaymentIndexer indexer;
+    private final HistoryLoader lookupLoader;
+
+    /** Separate, so that long feeds cannot delay lookups. */
+    private final HistoryLoader feedLoader;
+
+    PaymentQueries(Environment environment, Partition partition) {
+        this.partition = partition;
+        networkId = partition.getParameters().networkId();
+        index = new PaymentIndex(partition.getStore());
+        partition.getStore().getLocalDisk().attachResource(index);
+        indexer = new PaymentIndexer(environment, partition, index);
+        lookupLoader = partition.createLoader();
+        feedLoader = partition.createLoader();
+    }
+
+    void startIndexing() {
+        indexer.start();
+    }
+
+    void findPayments(PaymentQuery query, Consumer<CallResult<List<PaymentEvent>>> reply) {
+        runQuery(
+                lookupLoader,
+                (sources, end) -> new StoredPage(findEvents(sources, query), end, false),
+                result -> reply.accept(result.map(PaymentFeedPage::events)));
+    }
+
+    void readFeed(PaymentFeedQuery query, Consumer<CallResult<PaymentFeedPage>> reply) {
+        runQuery(feedLoader, (sources, end) -> readFeedPage(sources, query, end), reply);
+    }
+
+    private void runQuery(HistoryLoader loader, PageReader reader, Consumer<CallResult<PaymentFeedPage>> reply) {
+        indexer.awaitIndexed(CallResult.forwardFailure(
+                reply,
+                end -> loader.<StoredPage>readHistory(
+                        sources -> reader.readPage(sources, end),
+                        CallResult.forwardFailure(reply, page -> loader.query(() -> resolveNonces(page), reply)))));
+    }
+
+    private CallResult<PaymentFeedPage> resolveNonces(StoredPage page) {
+        List<PaymentEvent> events =
+                DataNotLoaded.mapEach(page.events(), event -> event.resolveNonce(partition.getState()));
+        return new CallResult.Success<>(new PaymentFeedPage(events, page.next(), page.hasMore()));
+    }
+
+    private List<StoredPaymentEvent> findEvents(Supplier<HistorySource> sources, PaymentQuery query)
+            throws IOException {
+        return index.findBlocks(query).stream()
+                .flatMap(block ->
+                        StoredPaymentEvent.readBlock(networkId, sources.get(), block, query.includesCertificates())
+                                .stream())
+                .filter(stored -> query.matchesSpend(stored.event().spend()))
+                .limit(PaymentQuery.MAX_EVENTS)
+                .toList();
+    }
+
+    private StoredPage readFeedPage(Supplier<HistorySource> sources, PaymentFeedQuery query, PaymentEvent.Position end)
+            throws IOException {
+        Map<PaymentEvent.Kind, BlockLocation> nextBlocks = new EnumMap<>(PaymentEvent.Kind.class);
+        for (PaymentEvent.Kind kind :
+                query.kind() == null ? List.of(PaymentEvent.Kind.values()) : List.of(query.kind())) {
+            seekBlock(nextBlocks, query.payee(), kind, query.start());
+        }
+        List<StoredPaymentEvent> events = new ArrayList<>();
+        int decodedCount = 0;
+        while (!nextBlocks.isEmpty()) {
+            BlockLocation block = Collections.min(nextBlocks.values(), Comparator.comparing(BlockLocation::getEnd));
+            // The index grows meanwhile, so past the end one kind could be seen without an older event of another.
+            if (end.isBefore(block.getEnd())) {
+                break;
+            }
+            if (decodedCount >= MAX_DECODED_EVENTS || events.size() == query.limit()) {
+                return new StoredPage(events, block.getPosition(0), true);
+            }
+            for (StoredPaymentEvent stored :
+                    StoredPaymentEvent.readBlock(networkId, sources.get(), block, /* includesCertificates= */ true)) {
+                decodedCount++;
+                if (query.matchesEvent(stored.event())) {
+                    if (events.size() == query.limit()) {
+                        return new StoredPage(events, stored.event().position(), true);
+                    }
+                    events.add(stored);
+                }
+            }
+            for (PaymentEvent.Kind kind : PaymentEvent.Kind.values()) {
+                if (block.equals(nextBlocks.get(kind))) {
+                    seekBlock(nextBlocks, query.payee(), kind, block.getEnd());
+                }
+            }
+        }
+        return new StoredPage(events, end.isBefore(query.start()) ? query.start() : end, false);
+    }
+
+    private void seekBlock(
+            Map<PaymentEvent.Kind, BlockLocation> nextBlocks,
+            PublicKey payee,
+            PaymentEvent.Kind kind,
+            PaymentEvent.Position start)
+            throws IOException {
+        BlockLocation block = index.findFeedBlock(payee, kind, start);
+        if (block == null) {
+            nextBlocks.remove(kind);
+        } else {
+            nextBlocks.put(kind, block);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package org.signonce.ledger.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.BlockLocation;
+import org.signonce.ledger.store.HistorySource;
+import org.signonce.protocol.MemberSet;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+
+/**
+ * A {@link PaymentEvent} as its batch holds it: a refund has the ID of its operation, but not yet its nonce.
+ *
+ * @param operationId null unless the event is a refund
+ */
+public record StoredPaymentEvent(
+        PaymentEvent event, @Nullable Hash operationId) {
+    /** Returns the events of one block. It touches no partition state, so any thread may call it. */
+    public static List<StoredPaymentEvent> readBlock(
+            NetworkId networkId, HistorySource source, BlockLocation location, boolean includesCertificates) {
+        ExportBlock block = ExportBlock.readFrom(new ByteReader(networkId, source.readBlob(location.pointer())));
+        List<StoredPaymentEvent> events = new ArrayList<>();
+        if (block.logPosition() == ExportBlock.INLINE) {
+            block.visitInlineEntries(networkId, entry -> addRepayment(entry, location, events));
+        } else if (includesCertificates && block.data().length > 0) {
+            var command = (Command.SettleCertificates)
+                    Command.CODEC.decode(networkId, source.readCommand(block.logPosition()));
+            addCertificates(command, block.data(), location, events);
+        }
+        return events;
+    }
+
+    public PaymentEvent resolveNonce(PartitionState state) {
+        return operationId == null
+                ? event
+                : new PaymentEvent(
+                        event.position(),
+                        event.kind(),
+                        event.amount(),
+                        event.voters(),
+                        state.findOperationNonce(operationId),
+                        event.spend());
+    }
+
+    private static void addRepayment(ByteReader entry, BlockLocation location, List<StoredPaymentEvent> events) {
+        int tag = entry.readByte();
+        Hash operationId = null;
+        if (tag == Entries.REFUND_TAG) {
+            operationId = Hash.readFrom(entry);
+        } else if (tag == Entries.REVERSAL_TAG) {
+            Outcome.readFrom(entry);
+        } else {
+            return;
+        }
+        PaymentEvent.Kind kind = operationId == null ? PaymentEvent.Kind.REVERSED : PaymentEvent.Kind.REFUNDED;
+        var event = new PaymentEvent(
+                location.getPosition(events.size()),
+                kind,
+                entry.readVarint(),
+                MemberSet.EMPTY,
+                null,
+                Spend.readFrom(entry));
+        events.add(new StoredPaymentEvent(event, operationId));
+    }
+
+    private static void addCertificates(
+            Command.SettleCertificates command,
+            byte[] outcomeIds,
+            BlockLocation location,
+            List<StoredPaymentEvent> events) {
+        for (int index = 0; index < outcomeIds.length; index++) {
+            if (outcomeIds[index] != 0) {
+                Spend spend = command.spends().get(index).spend();
+                PaymentEvent.Kind kind = getKind(Outcome.fromId(outcomeIds[index]));
+                var event = new PaymentEvent(
+                        location.getPosition(index), kind, spend.amount(), command.voters()[index], null, spend);
+                events.add(new StoredPaymentEvent(event, null));
+            }
+        }
+    }
+
+    private static PaymentEvent.Kind getKind(Outcome outcome) {
+        return switch (outcome.getCertificateEffect()) {
+            case PAID -> PaymentEvent.Kind.RECEIVED;
+            case PARTLY_PAID -> PaymentEvent.Kind.CLAIMED;
+            case RETURNED, PARTLY_RETURNED -> PaymentEvent.Kind.RETURNED;
+            case NONE -> throw new IllegalStateException("a spend entry cannot have outcome=" + outcome);
+        };
+    }
+}

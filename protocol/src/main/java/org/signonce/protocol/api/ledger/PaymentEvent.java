@@ -1,0 +1,103 @@
+package org.signonce.protocol.api.ledger;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.MemberSet;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+
+/**
+ * A batch entry that concerns one spend: its certificate, its reversal or a refund.
+ *
+ * @param amount what a reversal or refund pays back, and otherwise the spend's amount
+ * @param voters empty unless the entry is a certificate
+ * @param refundNonce identifies a refund among those of its spend; null if the ledger has not stored it
+ */
+public record PaymentEvent(
+        Position position,
+        Kind kind,
+        long amount,
+        MemberSet voters,
+        @Nullable Long refundNonce,
+        Spend spend) implements Encodable {
+    /** The order is the wire format. */
+    public enum Kind implements Encodable {
+        /** The certificate paid the payee. */
+        RECEIVED,
+        /** The certificate overlaps a settled spend. */
+        CLAIMED,
+        /** The certificate of a reversed spend returned the coins to the owner. */
+        RETURNED,
+        REVERSED,
+        REFUNDED;
+
+        private static final List<Kind> BY_ID = List.of(values());
+
+        public static Kind readFrom(ByteReader reader) {
+            return BY_ID.get(reader.readBoundedInt("event kind", BY_ID.size() - 1));
+        }
+
+        public int getId() {
+            return BY_ID.indexOf(this);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(getId());
+        }
+    }
+
+    /** Identifies and orders the events of one partition. */
+    public record Position(long height, int blockIndex, int eventIndex) implements Encodable, Comparable<Position> {
+        private static final Comparator<Position> ORDER = Comparator.comparingLong(Position::height)
+                .thenComparingInt(Position::blockIndex)
+                .thenComparingInt(Position::eventIndex);
+
+        public static Position createStartOfBatch(long height) {
+            return new Position(height, 0, 0);
+        }
+
+        public static Position readFrom(ByteReader reader) {
+            return new Position(
+                    reader.readVarint(),
+                    reader.readBoundedInt("blockIndex", Integer.MAX_VALUE),
+                    reader.readBoundedInt("eventIndex", Integer.MAX_VALUE));
+        }
+
+        public boolean isBefore(Position other) {
+            return compareTo(other) < 0;
+        }
+
+        @Override
+        public int compareTo(Position other) {
+            return ORDER.compare(this, other);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(height).writeVarint(blockIndex).writeVarint(eventIndex);
+        }
+    }
+
+    public static PaymentEvent readFrom(ByteReader reader) {
+        return new PaymentEvent(
+                Position.readFrom(reader),
+                Kind.readFrom(reader),
+                reader.readVarint(),
+                MemberSet.readFrom(reader),
+                reader.readOptional(ByteReader::readLong),
+                Spend.readFrom(reader));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.write(position).write(kind).writeVarint(amount).write(voters).writeBoolean(refundNonce != null);
+        if (refundNonce != null) {
+            writer.writeLong(refundNonce);
+        }
+        writer.write(spend);
+    }
+}
