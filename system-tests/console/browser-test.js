@@ -1,12 +1,12 @@
-// Usage: node browser-test.js CONSOLE_URL SPEND_ID SCREENSHOT_FILE
-// ConsoleTest.java starts this script, and injects the faults once it has printed "opened".
+// Usage: node browser-test.js CONSOLE_URL SPEND_ID FAILED_PAYMENT_ID SCREENSHOT_DIRECTORY
+// ConsoleTest.java starts this script, and injects each fault once the script has printed its name.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { chromium } from "playwright-core";
 
 const TIMEOUT_MILLIS = 120_000;
 const MARKUP = '<img src="x" onerror="document.title=1">';
-const [consoleUrl = "", spendId = "", screenshotFile = ""] = process.argv.slice(2);
+const [consoleUrl = "", spendId = "", failedPaymentId = "", screenshotDirectory = ""] = process.argv.slice(2);
 
 function findChromium() {
   return execFileSync(`${import.meta.dirname}/../../scripts/test-prerequisites`, ["chromium"], { encoding: "utf8" }).trim();
@@ -26,13 +26,15 @@ async function waitForText(selector, text) {
 
 async function checkMissingToken() {
   await page.goto(new URL(consoleUrl).origin);
-  await waitForText("#error", "the token is missing or invalid");
+  await waitForText("#verdict", "the token is missing or invalid");
   assert.equal(await page.locator("main").isVisible(), false);
   await page.goto("about:blank");
 }
 
 async function checkHealthyCluster() {
   await page.goto(consoleUrl);
+  await waitForText("#verdict .ok", "Healthy");
+  await waitForText("#incidents tr", /\d (s|min)degraded.*watchtower-0.*: no answer/);
   await waitForText("#committees .ok", "5 of 5 signing");
   assert.equal(new URL(page.url()).hash, "");
   await waitForText("#throughput-plot .u-series", /accepted[1-9]/);
@@ -48,22 +50,44 @@ async function findPayment(id) {
   await page.getByRole("button", { name: "Find" }).click();
 }
 
-async function checkPaymentPath() {
+/** @param {string} name */
+async function saveScreenshot(name) {
+  await page.screenshot({ path: `${screenshotDirectory}/console-${name}.png`, fullPage: true });
+}
+
+async function checkPaymentOutcomes() {
   await findPayment(spendId);
-  await waitForText("#path", new RegExp(`${spendId}.*Signed for 2\\.80.*Certificate settled.*5\\. Confirmed`));
-  assert.ok((await page.locator("#path .badge.ok").count()) >= 3);
+  await waitForText("#path", new RegExp(`^Confirmed Spend ${spendId}.*Signed for 2\\.80.*Certificate settled.*Votes of`));
+  await saveScreenshot("healthy");
   await findPayment("0".repeat(64));
-  await waitForText("#search-status", "the spend is not in");
-  await page.locator("#payments button", { hasNotText: spendId.slice(0, 8) }).first().click();
-  assert.doesNotMatch(await page.locator("#path").innerText(), new RegExp(spendId));
+  assert.doesNotMatch(await page.locator("#path").innerText(), /Confirmed/);
+  await waitForText("#path", /^Not found/);
+  await findPayment(failedPaymentId);
+  await waitForText("#path", /^Reversed.*Signed for 1\.00/);
+  await findPayment(spendId);
+  await waitForText("#path", /^Confirmed/);
+  console.log("reverse");
+  await waitForText("#path", /^Reversed.*Refunded 2\.80/);
+}
+
+async function checkFocusSurvivesBatches() {
+  for (const selector of ["#operators summary", "#payments button"]) {
+    const element = page.locator(selector).first();
+    await element.press("Enter");
+    const batchText = await page.locator("#summary small", { hasText: /batch \d+ confirmed/ }).innerText();
+    await page.locator("#summary small", { hasText: /batch \d+ confirmed/, hasNotText: batchText }).waitFor();
+    assert.ok(await element.evaluate((node) => node === document.activeElement), selector);
+  }
+  await waitForText("#operators details[open]", /operator-0-0.*serving/);
+  await waitForText("#path", /Signed for/);
 }
 
 /** The server's side of a claim is in EvidenceCommandTest, because a real claim would convict a quorum. */
 async function checkUnpaidPayments() {
   /** @type {[object, RegExp][]} */
   const cases = [
-    [{ lock_paid_amount: "80", outstanding_amount: "200" }, /locks 0\.80.*Unpaid claim 2\.00.*not paid in full/],
-    [{ reversed: true, refund_owed_amount: "280" }, /settled, reversed.*Refund owed 2\.80.*Confirmed as reversed/],
+    [{ lock_paid_amount: "80", outstanding_amount: "200" }, /^Not paid in full.*locks 0\.80.*Unpaid claim 2\.00/],
+    [{ refund_owed_amount: "80" }, /^Partly refunded.*Refund owed 0\.80/],
   ];
   for (const [changes, expectedText] of cases) {
     await page.route("**/api/payments/*", async (route) => {
@@ -76,14 +100,54 @@ async function checkUnpaidPayments() {
   }
 }
 
-async function checkFaults() {
+async function checkDegradation() {
+  console.log("degrade");
   await waitForText("#operations tr", /operator-1split.*activated/);
-  await page.locator("#operators tr", { hasText: "operator-1" }).locator("td:nth-child(4) .ok").nth(1).waitFor();
-  await waitForText("#summary .tile", /Double spends refused[1-9]/);
-  await waitForText("#evidence .failed", "operator-2");
-  await waitForText("#operators tr", "operator-2convicted");
-  await page.locator('#operators .failed[title="operator-3-0: not ready"]').waitFor();
-  await waitForText("#committees .degraded", "3 of 5 signing");
+  await waitForText("#operators .failed", "operator-2: convicted");
+  await waitForText("#operators .failed", "operator-3: down");
+  await waitForText("#summary .tile", /Double spends refused1seen/);
+  await waitForText("#verdict .degraded", /3 of 5 operators sign and 3 must.*operator-2: convicted.*operator-3-0: no answer/);
+}
+
+async function checkEvidence() {
+  const row = page.locator("#evidence tbody tr");
+  await waitForText("#summary .failed", /^Evidence1proofs/);
+  assert.equal(await row.locator(".failed").innerText(), "operator-2");
+  assert.equal(await row.getByRole("button").count(), 2);
+  await row.getByRole("button", { name: spendId.slice(0, 8) }).click();
+  await waitForText("#path", new RegExp(`${spendId}.*Owner ${await row.locator("code").innerText()}`));
+  await saveScreenshot("degraded");
+}
+
+/** A cluster of 60 operators is too large for a test, so the snapshot repeats the real ones. */
+async function checkLayoutWithSixtyOperators() {
+  await page.route("**/api/snapshot", async (route) => {
+    const snapshot = await (await route.fetch()).json();
+    /** @param {object[]} items */
+    const repeatItems = (items) =>
+      Array.from({ length: 60 }, (_, index) => ({ ...items[index < 5 ? index : 0], name: `operator-${index}` }));
+    snapshot.operators = repeatItems(snapshot.operators);
+    snapshot.committees[0].members = repeatItems(snapshot.committees[0].members);
+    await route.fulfill({ json: snapshot });
+  });
+  await waitForText("#operators", "operator-59");
+  for (const width of [360, 1440]) {
+    await page.setViewportSize({ width, height: 1000 });
+    await page.waitForFunction(() =>
+      Array.from(document.querySelectorAll("html, section, .scroll")).every((box) => box.scrollWidth <= box.clientWidth),
+    );
+    await saveScreenshot(`width-${width}`);
+  }
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function checkFailures() {
+  console.log("break the quorum");
+  await waitForText("#verdict .failed", /^Failing.*2 of 5 operators sign and 3 must, so its wallets cannot pay/);
+  console.log("kill everything");
+  await waitForText("#verdict .failed", /Gateways: none is ready.*Ledger partition 0: not serving/);
+  await waitForText("#path", /^Unknown.*the ledger/);
+  assert.doesNotMatch((await page.locator("body").textContent()) ?? "", /Exception|java\.|UNAVAILABLE|Connection refused/);
 }
 
 async function checkMarkupStaysText() {
@@ -97,8 +161,15 @@ async function checkMarkupStaysText() {
 }
 
 async function checkDisconnection() {
-  await page.route("**/api/snapshot", (route) => route.abort());
-  await waitForText("#connection", "disconnected");
+  // Like a paused console, the route neither answers nor fails.
+  const isShownAsStale = Promise.all([
+    waitForText("#verdict", "No current data: the console does not answer"),
+    waitForText("#connection", "disconnected"),
+    waitForText("#path", /^Unknown/),
+  ]);
+  await page.route("**/api/**", (route) => isShownAsStale.then(() => route.abort()));
+  await isShownAsStale;
+  await waitForText("#verdict", "the console cannot be reached");
   await page.unrouteAll({ behavior: "wait" });
   await waitForText("#connection", "live");
 }
@@ -110,14 +181,17 @@ try {
   page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && errors.push(message.text()));
   await checkMissingToken();
   await checkHealthyCluster();
-  console.log("opened");
-  await checkPaymentPath();
   await checkUnpaidPayments();
-  await checkFaults();
+  await checkPaymentOutcomes();
+  await checkFocusSurvivesBatches();
+  await checkDegradation();
+  await checkEvidence();
+  await checkLayoutWithSixtyOperators();
   await checkMarkupStaysText();
   await checkDisconnection();
+  await checkFailures();
   assert.deepEqual(errors, []);
 } finally {
-  await page.screenshot({ path: screenshotFile, fullPage: true });
+  await saveScreenshot("last");
   await browser.close();
 }

@@ -262,6 +262,7 @@ public final class GatewayNode implements Node {
             status.put("min_quorum_overlap", config.minQuorumOverlap());
             status.put("payments_in_flight", components.admission.getInFlightCount());
             status.put("congested", components.admission.isCongested());
+            status.put("recent_conflicts", components.payments.listRecentConflicts());
             status.put("outbox_writable", components.certificates.isWritable());
             status.put("outbox_entries", components.certificateOutbox.getEntryCount());
             status.put("completion_entries", components.completionOutbox.getEntryCount());

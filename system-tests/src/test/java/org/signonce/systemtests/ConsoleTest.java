@@ -12,17 +12,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.demo.BackgroundTraffic;
 import org.signonce.client.Terminal;
+import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
@@ -30,6 +36,7 @@ import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The console that {@code cluster up} serves, in a headless Chromium. The page's checks are in browser-test.js. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleTest {
     private static final Path NPM_PACKAGE = Path.of("console");
     private static final Path LOG_FILE = Path.of("target", "console-test.log");
@@ -38,7 +45,9 @@ class ConsoleTest {
     static final ClusterExtension CLUSTER =
             new ClusterExtension(ClusterExtension.createSmallTopology().build());
 
+    /** Runs last, because it stops every node. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void showsPaymentsAndFaultsWhileTheyHappen() throws Exception {
         Processes.runProcess(NPM_PACKAGE, "npm", "ci", "--prefer-offline", "--ignore-scripts");
         Processes.runProcess(NPM_PACKAGE, "npm", "run", "typecheck");
@@ -46,22 +55,52 @@ class ConsoleTest {
         SigningKey owner = ClusterExtension.generateKey();
         CLUSTER.closeAfterTest(new BackgroundTraffic(
                 CLUSTER.getDeployment(), CLUSTER.createDirectory("traffic"), System.err::println));
-        Terminal terminal = CLUSTER.openTerminal(CLUSTER.createMerchant().getPublicKey());
+        SigningKey merchantKey = CLUSTER.createMerchant();
+        Wallet wallet = CLUSTER.createFundedWallet(owner, 1_000);
+        Terminal terminal = CLUSTER.openTerminal(merchantKey.getPublicKey());
         Tap tap = terminal.beginTap(280);
-        Payment payment = CLUSTER.createFundedWallet(owner, 1_000).pay(tap.getInvoice());
+        Payment payment = wallet.pay(tap.getInvoice());
         assertThat(terminal.submit(tap, payment, TAP_TIMEOUT).isAccepted()).isTrue();
         CLUSTER.getLedger().awaitConfirmed(payment.spend(), TIMEOUT);
 
-        Path screenshotFile = Path.of("target", "console.png").toAbsolutePath();
-        Process browser = startProcess(
-                "node", "browser-test.js", url, payment.spend().id().toString(), screenshotFile.toString());
+        Tap failedTap = terminal.beginTap(100);
+        Payment failed = wallet.pay(failedTap.getInvoice());
+        CLUSTER.getLedger().apply(new Operation.Reverse(failed.spend()), merchantKey);
+        NodeSpec watchtower = CLUSTER.getDeployment().getNode("watchtower-0");
+        Path incidentFile = CLUSTER.getDeployment().getNodesDirectory().resolve("console", "incidents.json");
+        CLUSTER.getCluster().killNode(watchtower);
         ClusterExtension.waitUntil(
-                "the page shows a healthy cluster",
-                () -> !browser.isAlive() || Files.readAllLines(LOG_FILE).contains("opened"));
+                "the console has recorded the incident without a page",
+                () -> Files.exists(incidentFile)
+                        && Files.readString(incidentFile).contains(watchtower.name()));
+        CLUSTER.getCluster().startNode(watchtower);
+
+        Process browser = startProcess(
+                "node",
+                "browser-test.js",
+                url,
+                payment.id().toString(),
+                failed.spend().paymentId().toString(),
+                Path.of("target").toAbsolutePath().toString());
+        awaitRequest(browser, "reverse");
+        CLUSTER.getLedger().apply(new Operation.Reverse(payment.spend()), merchantKey);
+        awaitRequest(browser, "degrade");
         CLUSTER.runCommand("shard", "split", "0", "--operator", "operator-1").requireSuccess();
+        spendAgain(terminal, payment, owner);
         submitEquivocation(payment.spend(), spendAgain(terminal, payment, owner), 2);
         CLUSTER.runCommand("cluster", "kill", "operator-3-0").requireSuccess();
+        awaitRequest(browser, "break the quorum");
+        CLUSTER.runCommand("cluster", "kill", "operator-4-0").requireSuccess();
+        awaitRequest(browser, "kill everything");
+        CLUSTER.getCluster().killNodes(CLUSTER.getDeployment().nodes());
+
         requireSuccess(browser);
+    }
+
+    private static void awaitRequest(Process browser, String line) throws Exception {
+        ClusterExtension.waitUntil(
+                "the browser test prints '%s'".formatted(line),
+                () -> !browser.isAlive() || Files.readAllLines(LOG_FILE).contains(line));
     }
 
     @Test

@@ -2,7 +2,6 @@ package org.signonce.cluster.console;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,13 +28,13 @@ import org.signonce.cluster.console.Snapshot.Health;
 import org.signonce.guarantor.control.admin.OperatorStatus;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
-import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 
-/** Queries the cluster when a snapshot is requested, at most once per interval for any number of pages. Thread-safe. */
+/** Queries the cluster, at most once per interval for any number of pages, and records its incidents. Thread-safe. */
 final class ClusterMonitor implements AutoCloseable {
     /** Slightly below the page's polling interval, so that each of its requests gets a new sample. */
     private static final Duration MIN_SAMPLE_INTERVAL = Duration.ofMillis(900);
@@ -45,18 +44,21 @@ final class ClusterMonitor implements AutoCloseable {
     private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_SAMPLES = 300;
     private static final int MAX_EVIDENCE = 20;
+    private static final String READY = "ready";
 
-    private final Path directory;
     private final NetworkDirectory network;
     private final ProductionEnvironment environment;
     private final LedgerMonitor ledger;
-    private final Poller<Snapshot.LedgerView> ledgerPoller;
-    private final Map<NodeSpec, Poller<Boolean>> nodePollers = new HashMap<>();
+    private final Poller<LedgerMonitor.State> ledgerPoller;
+    private final Map<NodeSpec, Poller<String>> nodePollers = new HashMap<>();
     private final Map<NodeSpec, Poller<GatewayActivity.Interval>> gatewayPollers = new HashMap<>();
     private final Map<String, Poller<OperatorStatus>> operatorPollers = new HashMap<>();
     private final Map<String, OperatorAdmin> admins = new ConcurrentHashMap<>();
     private final Deque<Snapshot.Sample> samples = new ArrayDeque<>();
     private final Set<PublicKey> accusedOperatorKeys = ConcurrentHashMap.newKeySet();
+    private final DoubleSpendCounter doubleSpends = new DoubleSpendCounter();
+    private final IncidentLog incidents;
+    private Deployment deployment;
     private volatile Feed feed = new Feed(0, List.of());
     private @Nullable Snapshot snapshot;
     private long sampledNanos;
@@ -64,7 +66,8 @@ final class ClusterMonitor implements AutoCloseable {
     private record Feed(long count, List<Evidence> newest) {}
 
     ClusterMonitor(Deployment deployment) {
-        directory = deployment.directory();
+        this.deployment = deployment;
+        incidents = new IncidentLog(deployment.getNodesDirectory().resolve("console", "incidents.json"));
         network = deployment.readNetworkDirectory();
         EnvironmentBuilder builder = ProductionEnvironment.builder("console", network);
         if (Files.isDirectory(
@@ -77,20 +80,24 @@ final class ClusterMonitor implements AutoCloseable {
         environment.callOnLoop(() -> new WatchtowerClient(environment, network).subscribeToEvidence(this::addEvidence));
     }
 
-    synchronized Snapshot takeSnapshot() throws IOException {
+    /** @param isForPage false omits the queries that cannot change the verdict */
+    synchronized Snapshot takeSnapshot(boolean isForPage) throws IOException {
+        if (isForPage) {
+            ledger.requestPaymentSample();
+        }
         if (snapshot == null || System.nanoTime() - sampledNanos >= MIN_SAMPLE_INTERVAL.toNanos()) {
-            sampledNanos = System.nanoTime();
             // Reloading includes the nodes that other commands added.
-            Deployment deployment = Deployment.load(directory);
-            pollSources(deployment);
+            deployment = Deployment.load(deployment.directory());
+            sampledNanos = System.nanoTime();
+            boolean isComplete = pollSources(isForPage);
             recordSample();
-            snapshot = createSnapshot(deployment);
+            snapshot = createSnapshot(isComplete);
         }
         return snapshot;
     }
 
-    Optional<PaymentPath> findPayment(Hash spendId) {
-        return ledger.findPayment(spendId);
+    Optional<PaymentPath> findPayment(PaymentQuery query) {
+        return ledger.findPayment(query);
     }
 
     @Override
@@ -111,34 +118,64 @@ final class ClusterMonitor implements AutoCloseable {
                         .toList());
     }
 
-    private void pollSources(Deployment deployment) {
-        List<Poller<?>> pollers = new ArrayList<>(List.of(ledgerPoller));
+    /** Returns whether a verdict is possible: the ledger and every node have answered or failed once. */
+    private boolean pollSources(boolean isForPage) {
+        nodePollers.keySet().retainAll(Set.copyOf(deployment.nodes()));
+        gatewayPollers.keySet().retainAll(nodePollers.keySet());
+        List<Poller<?>> required = new ArrayList<>(List.of(ledgerPoller));
         for (NodeSpec node : deployment.nodes()) {
-            pollers.add(nodePollers.computeIfAbsent(node, _ -> new Poller<>(() -> NodeProbe.isReady(node))));
+            required.add(nodePollers.computeIfAbsent(node, _ -> new Poller<>(() -> fetchNodeState(node))));
         }
+        List<Poller<?>> pollers = new ArrayList<>(required);
         for (NodeSpec node : deployment.listNodes(Role.GATEWAY)) {
-            pollers.add(gatewayPollers.computeIfAbsent(node, ClusterMonitor::createGatewayPoller));
+            pollers.add(gatewayPollers.computeIfAbsent(node, this::createGatewayPoller));
         }
         for (String name : deployment.listOperatorNames()) {
-            pollers.add(operatorPollers.computeIfAbsent(
-                    name,
-                    _ -> new Poller<>(() -> admins.computeIfAbsent(
-                                    name, _ -> new OperatorAdmin(deployment, name, CONTROLLER_TIMEOUT, _ -> {}))
-                            .describeOperator())));
+            if (isForPage || isSuspect(name)) {
+                pollers.add(operatorPollers.computeIfAbsent(name, this::createOperatorPoller));
+            }
         }
         CompletableFuture.allOf(pollers.stream().map(Poller::startQuery).toArray(CompletableFuture<?>[]::new))
                 .completeOnTimeout(null, SOURCE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+        return (snapshot != null && snapshot.verdict() != Health.UNKNOWN)
+                || required.stream().allMatch(Poller::hasFinished);
     }
 
-    private static Poller<GatewayActivity.Interval> createGatewayPoller(NodeSpec node) {
+    private boolean isSuspect(String operatorName) {
+        return snapshot != null
+                && snapshot.verdict() != Health.UNKNOWN
+                && snapshot.operators().stream()
+                        .anyMatch(operator -> operator.name().equals(operatorName) && operator.health() != Health.OK);
+    }
+
+    private static String fetchNodeState(NodeSpec node) throws IOException {
+        String reason = NodeProbe.fetchUnreadyReason(node);
+        return reason == null ? READY : "not ready (%s)".formatted(reason);
+    }
+
+    private Poller<OperatorStatus> createOperatorPoller(String name) {
+        Deployment current = deployment;
+        return new Poller<>(
+                () -> admins.computeIfAbsent(name, _ -> new OperatorAdmin(current, name, CONTROLLER_TIMEOUT, _ -> {}))
+                        .describeOperator());
+    }
+
+    private Poller<GatewayActivity.Interval> createGatewayPoller(NodeSpec node) {
         var activity = new GatewayActivity();
-        return new Poller<>(() -> activity.recordPage(NodeProbe.fetchPage(node, "/metrics"), System.nanoTime()));
+        return new Poller<>(() -> {
+            GatewayActivity.Interval interval =
+                    activity.recordPage(NodeProbe.fetchPage(node, "/metrics"), System.nanoTime());
+            if (interval == null || interval.conflicts() > 0) {
+                doubleSpends.recordPage(NodeProbe.fetchPage(node, "/status"));
+            }
+            return interval;
+        });
     }
 
     private void recordSample() {
         List<GatewayActivity.Interval> intervals = gatewayPollers.values().stream()
-                .map(poller -> poller.getResult().value())
+                .map(Poller::getValue)
                 .filter(Objects::nonNull)
                 .toList();
         samples.addLast(new Snapshot.Sample(
@@ -150,32 +187,57 @@ final class ClusterMonitor implements AutoCloseable {
         }
     }
 
-    private Snapshot createSnapshot(Deployment deployment) {
+    private Snapshot createSnapshot(boolean isComplete) {
         Feed currentFeed = feed;
         Set<String> convicted = new HashSet<>();
         Stream.concat(
                         accusedOperatorKeys.stream(),
                         ledger.getRegistry().convictions().stream().map(Evidence::operator))
                 .forEach(key -> convicted.add(ledger.getOperatorName(key)));
+        List<Snapshot.CommitteeView> committees = ledger.getRegistry().committees().stream()
+                .map(committee -> describeCommittee(committee, convicted))
+                .toList();
+        List<Snapshot.OperatorView> operators = deployment.listOperatorNames().stream()
+                .map(name -> HealthRules.describeOperator(
+                        name, findStatus(name), describeNodes(name), convicted.contains(name)))
+                .toList();
+        List<Snapshot.NodeView> nodes =
+                deployment.nodes().stream().map(this::describeNode).toList();
+        LedgerMonitor.State ledgerState = ledgerPoller.getValue();
+        var diagnosis = new Diagnosis();
+        if (isComplete) {
+            diagnosis.checkCommittees(committees);
+            diagnosis.checkPayments(listRecentRates());
+            diagnosis.checkLedger(
+                    ledgerState == null ? List.of() : ledgerState.silentPartitions(),
+                    ledger.getBatchAgeSeconds(),
+                    network.parameters().batchIntervalMillis());
+            diagnosis.checkOperators(operators, committees);
+            diagnosis.checkNodes(nodes);
+            incidents.recordProblems(diagnosis.listProblems(), System.currentTimeMillis());
+        }
+        List<Problem> problems = diagnosis.listProblems();
         return new Snapshot(
                 network.parameters().networkId().toString(),
+                !isComplete
+                        ? Health.UNKNOWN
+                        : problems.isEmpty() ? Health.OK : problems.getFirst().health(),
+                problems,
+                incidents.listIncidents(),
+                doubleSpends.getCount(),
                 List.copyOf(samples),
-                ledger.getRegistry().committees().stream()
-                        .map(committee -> describeCommittee(committee, convicted))
-                        .toList(),
-                deployment.listOperatorNames().stream()
-                        .map(name ->
-                                HealthRules.describeOperator(name, getOperatorResult(name), convicted.contains(name)))
-                        .toList(),
-                deployment.nodes().stream().map(this::describeNode).toList(),
-                ledgerPoller.getResult().value(),
+                committees,
+                operators,
+                nodes,
+                ledgerState == null ? null : ledgerState.totals(),
                 currentFeed.count(),
                 currentFeed.newest().stream()
                         .map(evidence -> new Snapshot.EvidenceView(
                                 ledger.getOperatorName(evidence.operator()),
                                 evidence.firstSpend().owner(),
-                                evidence.firstSpend().id(),
-                                evidence.getSecondId()))
+                                List.of(
+                                        evidence.firstSpend().id(),
+                                        evidence.getSecondId())))
                         .toList(),
                 ledger.getRecentPayments());
     }
@@ -188,21 +250,41 @@ final class ClusterMonitor implements AutoCloseable {
                         .map(ledger::getOperatorName)
                         .map(name -> HealthRules.describeMember(
                                 name,
-                                getOperatorResult(name).value(),
+                                findStatus(name),
+                                describeNodes(name),
                                 convicted.contains(name),
                                 HealthRules.getKeyRange(committee)))
                         .toList());
     }
 
-    private Poller.Result<OperatorStatus> getOperatorResult(String name) {
-        Poller<OperatorStatus> poller = operatorPollers.get(name);
-        return poller == null ? new Poller.Result<>(null, null) : poller.getResult();
+    private List<GatewayActivity.Rates> listRecentRates() {
+        long startMillis = samples.getLast().timeMillis() - Diagnosis.WINDOW_MILLIS;
+        return samples.stream()
+                .filter(sample -> sample.timeMillis() > startMillis)
+                .map(Snapshot.Sample::gateways)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private @Nullable OperatorStatus findStatus(String operatorName) {
+        Poller<OperatorStatus> poller = operatorPollers.get(operatorName);
+        return poller == null ? null : poller.getValue();
+    }
+
+    private List<Snapshot.NodeView> describeNodes(String organization) {
+        return deployment.nodes().stream()
+                .filter(node -> node.organization().equals(organization))
+                .map(this::describeNode)
+                .toList();
     }
 
     private Snapshot.NodeView describeNode(NodeSpec node) {
-        Boolean ready =
-                Objects.requireNonNull(nodePollers.get(node)).getResult().value();
-        Health health = ready == null ? Health.UNKNOWN : ready ? Health.OK : Health.FAILED;
-        return new Snapshot.NodeView(node.name(), node.role(), node.organization(), health);
+        Poller<String> poller = Objects.requireNonNull(nodePollers.get(node));
+        if (!poller.hasFinished()) {
+            return new Snapshot.NodeView(node.name(), node.role(), node.organization(), Health.UNKNOWN, "checking");
+        }
+        String state = Objects.requireNonNullElse(poller.getValue(), "no answer");
+        return new Snapshot.NodeView(
+                node.name(), node.role(), node.organization(), state.equals(READY) ? Health.OK : Health.FAILED, state);
     }
 }

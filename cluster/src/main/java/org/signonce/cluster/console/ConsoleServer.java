@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
@@ -20,19 +19,24 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeLayout;
-import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallFailedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves the read-only web console. The page and its scripts are public; all data needs the bearer token. The server
- * has no connection to any node until an authenticated request arrives, and closes them when the requests stop.
+ * also watches the cluster while no page is open, to record its incidents.
  */
 public final class ConsoleServer implements AutoCloseable {
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Logger LOG = LoggerFactory.getLogger(ConsoleServer.class);
+    private static final long WATCH_INTERVAL_MILLIS = 2_000;
+    private static final int MAX_LOOKUPS = 16;
     private static final int TOKEN_BYTES = 16;
     private static final String PAYMENTS_PATH = "/api/payments/";
     /** Must match the version in pom.xml. */
@@ -45,6 +49,7 @@ public final class ConsoleServer implements AutoCloseable {
             "/dom.js", "dom.js",
             "/plots.js", "plots.js",
             "/health.js", "health.js",
+            "/verdict.js", "verdict.js",
             "/payments.js", "payments.js",
             "/uplot.js", UPLOT_DIRECTORY + "uPlot.iife.min.js",
             "/uplot.css", UPLOT_DIRECTORY + "uPlot.min.css");
@@ -57,15 +62,13 @@ public final class ConsoleServer implements AutoCloseable {
 
     private record Response(int statusCode, String contentType, byte[] body) {}
 
-    private final Deployment deployment;
     private final String token;
     private final HttpServer server;
     private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
-    private final ScheduledExecutorService idleTimer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("console-idle").daemon().factory());
-    private final Semaphore searchPermit = new Semaphore(1);
-    private @Nullable ClusterMonitor monitor;
-    private long lastRequestNanos;
+    private final ScheduledExecutorService watchTimer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("console-watch").daemon().factory());
+    private final Semaphore lookupPermits = new Semaphore(MAX_LOOKUPS);
+    private final ClusterMonitor monitor;
 
     /** Listens on a free loopback port. */
     public ConsoleServer(Deployment deployment) throws IOException {
@@ -74,17 +77,15 @@ public final class ConsoleServer implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with its executor.
     public ConsoleServer(Deployment deployment, InetSocketAddress address) throws IOException {
-        this.deployment = deployment;
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         token = HexFormat.of().formatHex(secret);
         server = HttpServer.create(address, 0);
+        monitor = new ClusterMonitor(deployment);
         server.setExecutor(requestThreads);
         server.createContext("/", this::handleRequest);
         server.start();
-        long periodSeconds = IDLE_TIMEOUT.toSeconds() / 4;
-        idleTimer.scheduleWithFixedDelay(
-                () -> closeMonitorIfIdle(IDLE_TIMEOUT), periodSeconds, periodSeconds, TimeUnit.SECONDS);
+        watchTimer.scheduleWithFixedDelay(this::watchCluster, 0, WATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Returns the page's address. The token is in the fragment, which a browser never sends. */
@@ -100,23 +101,16 @@ public final class ConsoleServer implements AutoCloseable {
     @Override
     public void close() {
         server.stop(0);
-        idleTimer.shutdownNow();
+        watchTimer.close();
         requestThreads.close();
-        closeMonitorIfIdle(Duration.ZERO);
+        monitor.close();
     }
 
-    private synchronized ClusterMonitor openMonitor() {
-        lastRequestNanos = System.nanoTime();
-        if (monitor == null) {
-            monitor = new ClusterMonitor(deployment);
-        }
-        return monitor;
-    }
-
-    private synchronized void closeMonitorIfIdle(Duration idleTimeout) {
-        if (monitor != null && System.nanoTime() - lastRequestNanos >= idleTimeout.toNanos()) {
-            monitor.close();
-            monitor = null;
+    private void watchCluster() {
+        try {
+            monitor.takeSnapshot(/* isForPage= */ false);
+        } catch (IOException | RuntimeException exception) {
+            LOG.warn("cannot watch the cluster: {}", exception.toString());
         }
     }
 
@@ -150,37 +144,47 @@ public final class ConsoleServer implements AutoCloseable {
             return createError(
                     401, "unauthenticated", "the token is missing or invalid; open the URL that signonce printed");
         }
+        if (path.equals("/api/snapshot")) {
+            return takeSnapshot();
+        }
+        return path.startsWith(PAYMENTS_PATH)
+                ? findPayment(path.substring(PAYMENTS_PATH.length()))
+                : createError(404, "not_found", "the paths are /api/snapshot and /api/payments/ID");
+    }
+
+    private Response takeSnapshot() {
         try {
-            if (path.equals("/api/snapshot")) {
-                return createJson(200, openMonitor().takeSnapshot());
-            }
-            return path.startsWith(PAYMENTS_PATH)
-                    ? findPayment(path.substring(PAYMENTS_PATH.length()))
-                    : createError(404, "not_found", "the paths are /api/snapshot and /api/payments/SPEND_ID");
-        } catch (IOException | CallFailedException exception) {
-            return createError(503, "unavailable", String.valueOf(exception.getMessage()));
+            return createJson(200, monitor.takeSnapshot(/* isForPage= */ true));
+        } catch (IOException | ConfigException _) {
+            return createError(503, "unavailable", "the console cannot read its cluster directory; see its log");
         }
     }
 
-    private Response findPayment(String spendId) throws IOException {
-        if (!spendId.matches("[0-9a-fA-F]{64}")) {
-            return createError(400, "invalid_argument", "a spend ID is 64 hexadecimal digits");
+    private Response findPayment(String id) {
+        PaymentQuery query;
+        try {
+            query = PaymentQuery.parseId(null, id);
+        } catch (IllegalArgumentException exception) {
+            return createError(400, "invalid_argument", String.valueOf(exception.getMessage()));
         }
-        if (!searchPermit.tryAcquire()) {
-            return createError(429, "overloaded", "another search is running; retry when it has ended");
+        if (!lookupPermits.tryAcquire()) {
+            return createError(429, "overloaded", "too many lookups are running");
         }
         try {
-            PaymentPath payment =
-                    openMonitor().findPayment(Hash.fromHex(spendId)).orElse(null);
-            return payment != null
-                    ? createJson(200, payment)
-                    : createError(
-                            404,
-                            "not_found",
-                            "the spend is not in the newest %d pages of sealed batches"
-                                    .formatted(LedgerMonitor.MAX_SEARCH_PAGES));
+            return monitor.findPayment(query)
+                    .map(payment -> createJson(200, payment))
+                    .orElseGet(
+                            () -> createError(
+                                    404,
+                                    "not_found",
+                                    "the ledger has no payment with this ID; a refused tap appears once its terminal has reversed it"));
+        } catch (CallFailedException exception) {
+            return exception.getCode() == ErrorCode.UNAUTHENTICATED
+                    ? createError(
+                            403, "forbidden", "a lookup needs the ledger organization's files in the cluster directory")
+                    : createError(503, "unavailable", "the ledger does not answer, or is still building its index");
         } finally {
-            searchPermit.release();
+            lookupPermits.release();
         }
     }
 

@@ -2,17 +2,30 @@ package org.signonce.cluster.console;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.RefusalCode;
 
 /** Turns consecutive {@code /metrics} pages of one gateway into rates. Not thread-safe. */
 final class GatewayActivity {
     private static final String PAYMENTS = "signonce_gateway_payments_total{";
     private static final String BACKLOG_AGE = "signonce_gateway_backlog_age_seconds";
+    private static final String ADMIT_PERCENT = "signonce_gateway_admit_percent";
+
+    /** The outcomes that the network causes. The other refusals are those of invalid payments. */
+    private static final List<String> FAILURE_CODES = Stream.concat(
+                    Stream.of("timed_out", "pending", RefusalCode.INSUFFICIENT_VOTES.getExternalName()),
+                    Stream.of(RefusalCode.values())
+                            .filter(RefusalCode::isRetryable)
+                            .map(RefusalCode::getExternalName))
+            .toList();
+
     private static final Pattern LATENCY_BUCKET =
             Pattern.compile("signonce_gateway_accept_latency_seconds_bucket\\{le=\"([^\"]+)\"}");
 
@@ -24,21 +37,22 @@ final class GatewayActivity {
     record Interval(
             double accepted,
             double conflicts,
-            double failed,
-            long conflictCount,
+            Map<String, Double> failuresByCode,
+            double admitPercent,
             double backlogAgeSeconds,
             SortedMap<Double, Double> latencyBuckets) {}
 
     /**
      * The sum over gateways.
      *
-     * @param conflictCount the conflict refusals since each gateway started
+     * @param admitPercent the mean share of their taps that terminals are advised to take
      */
     record Rates(
             double acceptedPerSecond,
             double conflictsPerSecond,
             double failedPerSecond,
-            long conflictCount,
+            Map<String, Double> failuresByCode,
+            double admitPercent,
             double backlogAgeSeconds,
             @Nullable Double p50Millis,
             @Nullable Double p99Millis) {}
@@ -67,11 +81,15 @@ final class GatewayActivity {
         SortedMap<Double, Double> buckets = new TreeMap<>();
         intervals.forEach(interval ->
                 interval.latencyBuckets().forEach((bound, rate) -> buckets.merge(bound, rate, Double::sum)));
+        Map<String, Double> failures = new TreeMap<>();
+        intervals.forEach(
+                interval -> interval.failuresByCode().forEach((code, rate) -> failures.merge(code, rate, Double::sum)));
         return new Rates(
                 intervals.stream().mapToDouble(Interval::accepted).sum(),
                 intervals.stream().mapToDouble(Interval::conflicts).sum(),
-                intervals.stream().mapToDouble(Interval::failed).sum(),
-                intervals.stream().mapToLong(Interval::conflictCount).sum(),
+                failures.values().stream().mapToDouble(Double::doubleValue).sum(),
+                failures,
+                intervals.stream().mapToDouble(Interval::admitPercent).average().orElse(100),
                 intervals.stream()
                         .mapToDouble(Interval::backlogAgeSeconds)
                         .max()
@@ -84,8 +102,7 @@ final class GatewayActivity {
             Map<String, Double> previous, Map<String, Double> current, double elapsedSeconds) {
         double accepted = 0;
         double conflicts = 0;
-        double failed = 0;
-        long conflictCount = 0;
+        Map<String, Double> failures = new TreeMap<>();
         SortedMap<Double, Double> buckets = new TreeMap<>();
         for (Map.Entry<String, Double> entry : current.entrySet()) {
             String name = entry.getKey();
@@ -98,14 +115,21 @@ final class GatewayActivity {
                     accepted += rate;
                 } else if (name.contains("code=\"conflict\"")) {
                     conflicts += rate;
-                    conflictCount += entry.getValue().longValue();
-                } else if (!name.contains("status=\"in_progress\"")) {
-                    failed += rate;
+                } else if (rate > 0) {
+                    FAILURE_CODES.stream()
+                            .filter(code -> name.contains('"' + code + '"'))
+                            .findFirst()
+                            .ifPresent(code -> failures.merge(code, rate, Double::sum));
                 }
             }
         }
         return new Interval(
-                accepted, conflicts, failed, conflictCount, current.getOrDefault(BACKLOG_AGE, 0.0), buckets);
+                accepted,
+                conflicts,
+                failures,
+                current.getOrDefault(ADMIT_PERCENT, 100.0),
+                current.getOrDefault(BACKLOG_AGE, 0.0),
+                buckets);
     }
 
     /** Interpolates within a bucket, as Prometheus' {@code histogram_quantile} does. */

@@ -7,6 +7,7 @@ import org.signonce.cluster.CommitteeStates;
 import org.signonce.cluster.console.Snapshot.CommitteeView;
 import org.signonce.cluster.console.Snapshot.Health;
 import org.signonce.cluster.console.Snapshot.MemberView;
+import org.signonce.cluster.console.Snapshot.NodeView;
 import org.signonce.cluster.console.Snapshot.OperationView;
 import org.signonce.cluster.console.Snapshot.OperatorView;
 import org.signonce.cluster.console.Snapshot.ShardView;
@@ -18,41 +19,61 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
 
-/** Derives the health of operators and committees from what their controllers report. */
+/** Derives the health of operators and committees from what their controllers and nodes report. */
 final class HealthRules {
+    static final String CONVICTED = "convicted";
+    static final String SHARD_CLOSED = "shard closed";
+    private static final String NOT_MONITORED = "not monitored";
+
     private HealthRules() {}
 
-    static OperatorView describeOperator(String name, Poller.Result<OperatorStatus> result, boolean convicted) {
-        OperatorStatus status = result.value();
-        MemberView summary = describeMember(name, status, convicted, KeyRange.ALL);
-        if (status == null) {
-            return new OperatorView(name, summary.health(), summary.state(), result.error(), List.of(), List.of());
-        }
+    static OperatorView describeOperator(
+            String name, @Nullable OperatorStatus status, List<NodeView> nodes, boolean convicted) {
+        MemberView summary = describeMember(name, status, nodes, convicted, KeyRange.ALL);
         boolean lacksNode =
-                summary.health() == Health.OK && !status.nodes().stream().allMatch(node -> node.up());
+                summary.health() == Health.OK && nodes.stream().anyMatch(node -> node.health() == Health.FAILED);
         return new OperatorView(
                 name,
                 lacksNode ? Health.DEGRADED : summary.health(),
                 lacksNode ? "node down" : summary.state(),
-                null,
-                status.shards().stream().map(HealthRules::describeShard).toList(),
-                status.operations().stream().map(HealthRules::describeOperation).toList());
+                status == null
+                        ? List.of()
+                        : status.shards().stream()
+                                .map(HealthRules::describeShard)
+                                .toList(),
+                status == null
+                        ? List.of()
+                        : status.operations().stream()
+                                .map(HealthRules::describeOperation)
+                                .toList());
     }
 
-    /** An operator signs for {@code range} if it is not convicted and every shard in that range is serving. */
-    static MemberView describeMember(String name, @Nullable OperatorStatus status, boolean convicted, KeyRange range) {
+    /**
+     * An operator signs for {@code range} if it is not convicted and every shard in that range is serving. Without its
+     * controller's {@code status}, the readiness of its {@code nodes} decides.
+     */
+    static MemberView describeMember(
+            String name, @Nullable OperatorStatus status, List<NodeView> nodes, boolean convicted, KeyRange range) {
         if (convicted) {
-            return new MemberView(name, Health.FAILED, "convicted");
+            return new MemberView(name, Health.FAILED, CONVICTED);
+        }
+        if (nodes.isEmpty()) {
+            return new MemberView(name, Health.UNKNOWN, NOT_MONITORED);
+        }
+        if (nodes.stream().allMatch(node -> node.health() == Health.FAILED)) {
+            return new MemberView(name, Health.FAILED, "down");
         }
         if (status == null) {
-            return new MemberView(name, Health.UNKNOWN, "no status");
+            return nodes.stream().allMatch(node -> node.health() == Health.OK)
+                    ? new MemberView(name, Health.OK, "signing")
+                    : new MemberView(name, Health.UNKNOWN, "no status");
         }
         List<ShardState> states = status.shards().stream()
                 .filter(shard -> shard.range().overlaps(range))
                 .map(Shard::state)
                 .toList();
         if (states.contains(ShardState.CLOSED)) {
-            return new MemberView(name, Health.FAILED, "shard closed");
+            return new MemberView(name, Health.FAILED, SHARD_CLOSED);
         }
         return states.isEmpty() || states.contains(ShardState.RECOVERING)
                 ? new MemberView(name, Health.DEGRADED, "recovering")
@@ -65,16 +86,26 @@ final class HealthRules {
 
     static CommitteeView describeCommittee(Committee committee, CommitteeState state, List<MemberView> members) {
         long signingCount = countMembers(members, Health.OK);
+        long unmonitoredCount = members.stream()
+                .filter(member -> member.state().equals(NOT_MONITORED))
+                .count();
+        long spareCount = signingCount + unmonitoredCount - committee.threshold();
         Health health;
-        if (signingCount >= committee.threshold()) {
-            health = signingCount == committee.size() ? Health.OK : Health.DEGRADED;
+        if (spareCount >= 0) {
+            health = signingCount + unmonitoredCount == committee.size() ? Health.OK : Health.DEGRADED;
         } else {
-            // An operator whose controller does not answer may still sign.
-            boolean mayHaveQuorum = signingCount + countMembers(members, Health.UNKNOWN) >= committee.threshold();
+            // An operator that is recovering, or whose controller does not answer, may still sign.
+            boolean mayHaveQuorum = committee.size() - countMembers(members, Health.FAILED) >= committee.threshold();
             health = mayHaveQuorum ? Health.UNKNOWN : Health.FAILED;
         }
         return new CommitteeView(
-                committee.id(), committee.threshold(), signingCount, CommitteeStates.getName(state), health, members);
+                committee.id(),
+                committee.threshold(),
+                signingCount,
+                spareCount,
+                CommitteeStates.getName(state),
+                health,
+                members);
     }
 
     private static long countMembers(List<MemberView> members, Health health) {

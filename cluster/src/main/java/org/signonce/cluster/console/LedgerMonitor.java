@@ -4,22 +4,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.cluster.CommitteeStates;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.Registry;
-import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.Hash;
@@ -31,24 +36,25 @@ import org.signonce.runtime.rpc.CallResult;
 
 /** The console's blocking ledger queries. One thread at a time calls {@link #fetchState}; any calls the others. */
 final class LedgerMonitor {
-    /** The ledger has no index by spend ID, so a search reads at most this many export pages. */
-    static final int MAX_SEARCH_PAGES = 256;
-
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
     private static final int SPEND_ENTRY_TAG = 1;
     private static final int PAYMENTS_PER_BATCH = 4;
     private static final int MAX_RECENT_PAYMENTS = 8;
     private static final int MAX_CATCH_UP_BATCHES = 8;
+    private static final int MAX_OTHER_SPENDS = 8;
 
-    private record SpendEntry(Outcome outcome, MemberSet voters, Spend spend) {}
+    /** @param totals null unless every partition has answered */
+    record State(Snapshot.@Nullable LedgerView totals, List<Integer> silentPartitions) {}
 
     private final ProductionEnvironment environment;
     private final NetworkDirectory network;
     private final LedgerClient client;
     private volatile Registry registry;
     private volatile NetworkPolicy policy;
-    private volatile List<PaymentPath> recentPayments = List.of();
+    private volatile List<Snapshot.RecentPayment> recentPayments = List.of();
     private volatile @Nullable Progress progress;
+    private final AtomicBoolean isSampleRequested = new AtomicBoolean();
+    private long registryHeight;
     private long sampledHeight;
 
     /** The heights last seen, and when the sealed height was first seen. */
@@ -63,8 +69,24 @@ final class LedgerMonitor {
     }
 
     /** Reads every partition's status and, after a new batch, the registry and a sample of the batch's payments. */
-    Snapshot.LedgerView fetchState() {
-        Snapshot.LedgerView view = fetchTotals();
+    State fetchState() {
+        List<CallResult<PartitionStatus>> results = IntStream.range(
+                        0, network.ledgerPartitions().size())
+                .mapToObj(partition -> environment.<CallResult<PartitionStatus>>submit(
+                        callback -> client.getStatus(partition, callback)))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+        List<Integer> silentPartitions = IntStream.range(0, results.size())
+                .filter(partition -> results.get(partition) instanceof CallResult.Failure<PartitionStatus>)
+                .boxed()
+                .toList();
+        if (!silentPartitions.isEmpty()) {
+            return new State(null, silentPartitions);
+        }
+        Snapshot.LedgerView view =
+                sumStatuses(results.stream().map(CallResult::getOrThrow).toList());
         Progress previous = progress;
         progress = new Progress(
                 view.sealedHeight(),
@@ -72,15 +94,29 @@ final class LedgerMonitor {
                 previous != null && previous.sealedHeight() == view.sealedHeight()
                         ? previous.sealedNanos()
                         : System.nanoTime());
-        if (sampledHeight < view.sealedHeight()) {
+        if (registryHeight < view.sealedHeight()) {
             registry = this.<Registry>call(client::getRegistry);
             policy = this.<NetworkPolicy>call(client::getPolicy);
+            registryHeight = view.sealedHeight();
+        }
+        if (isSampleRequested.getAndSet(false)) {
             sampledHeight = Math.max(sampledHeight, view.sealedHeight() - MAX_CATCH_UP_BATCHES);
             for (; sampledHeight < view.sealedHeight(); sampledHeight++) {
                 samplePayments(sampledHeight + 1);
             }
         }
-        return view;
+        return new State(view, List.of());
+    }
+
+    /** Makes the next {@link #fetchState} read payments from the new batches. */
+    void requestPaymentSample() {
+        isSampleRequested.set(true);
+    }
+
+    /** Returns the time since the console first saw the newest sealed batch, or 0 if it has seen none. */
+    double getBatchAgeSeconds() {
+        Progress current = progress;
+        return current == null ? 0 : (double) (System.nanoTime() - current.sealedNanos()) / 1e9;
     }
 
     /** Returns the time since the newest confirmed batch was sealed. It keeps growing while the ledger is down. */
@@ -92,7 +128,7 @@ final class LedgerMonitor {
         }
         long unconfirmedMillis = (current.sealedHeight() - current.confirmedHeight())
                 * network.parameters().batchIntervalMillis();
-        return (double) unconfirmedMillis / 1e3 + (double) (System.nanoTime() - current.sealedNanos()) / 1e9;
+        return (double) unconfirmedMillis / 1e3 + getBatchAgeSeconds();
     }
 
     Registry getRegistry() {
@@ -103,7 +139,7 @@ final class LedgerMonitor {
         return CommitteeStates.getState(policy, committeeId);
     }
 
-    List<PaymentPath> getRecentPayments() {
+    List<Snapshot.RecentPayment> getRecentPayments() {
         return recentPayments;
     }
 
@@ -118,35 +154,18 @@ final class LedgerMonitor {
                 .orElseGet(key::toString);
     }
 
-    /** Searches the sealed batches, the newest first. */
-    Optional<PaymentPath> findPayment(Hash spendId) {
-        int remainingPages = MAX_SEARCH_PAGES;
-        registry = this.<Registry>call(client::getRegistry);
-        for (long height = fetchTotals().sealedHeight(); height > 0; height--) {
-            for (int partition = 0; partition < network.ledgerPartitions().size(); partition++) {
-                int cursor = 0;
-                do {
-                    if (remainingPages-- == 0) {
-                        return Optional.empty();
-                    }
-                    ExportPage page = fetchPage(partition, height, cursor);
-                    for (SpendEntry entry : decodeSpends(page, Integer.MAX_VALUE)) {
-                        if (entry.spend().id().equals(spendId)) {
-                            return Optional.of(describePayment(entry, partition, height));
-                        }
-                    }
-                    cursor = page.nextCursor();
-                } while (cursor != 0);
-            }
-        }
-        return Optional.empty();
+    Optional<PaymentPath> findPayment(PaymentQuery query) {
+        List<PaymentHistory> found =
+                call(callback -> client.getMerchantQueries().findPayments(query, callback));
+        List<Hash> otherSpendIds = found.stream()
+                .skip(1)
+                .limit(MAX_OTHER_SPENDS)
+                .map(other -> other.getSpend().id())
+                .toList();
+        return found.stream().findFirst().map(payment -> describePayment(payment, otherSpendIds));
     }
 
-    private Snapshot.LedgerView fetchTotals() {
-        List<PartitionStatus> statuses = IntStream.range(
-                        0, network.ledgerPartitions().size())
-                .mapToObj(partition -> this.<PartitionStatus>call(callback -> client.getStatus(partition, callback)))
-                .toList();
+    private static Snapshot.LedgerView sumStatuses(List<PartitionStatus> statuses) {
         return new Snapshot.LedgerView(
                 statuses.stream()
                         .mapToLong(PartitionStatus::getSealedHeight)
@@ -171,10 +190,12 @@ final class LedgerMonitor {
             if (page instanceof CallResult.Failure<ExportPage> failure && failure.code() == ErrorCode.UNAUTHENTICATED) {
                 return;
             }
-            List<SpendEntry> entries = decodeSpends(page.getOrThrow(), PAYMENTS_PER_BATCH);
+            List<Spend> entries = decodeSpends(page.getOrThrow());
             if (!entries.isEmpty()) {
                 recentPayments = Stream.concat(
-                                entries.stream().map(entry -> describePayment(entry, partition, height)),
+                                entries.stream()
+                                        .map(spend ->
+                                                new Snapshot.RecentPayment(spend.id(), Long.toString(spend.amount()))),
                                 recentPayments.stream())
                         .limit(MAX_RECENT_PAYMENTS)
                         .toList();
@@ -183,31 +204,35 @@ final class LedgerMonitor {
         }
     }
 
-    private ExportPage fetchPage(int partition, long height, int cursor) {
-        return call(callback -> client.exportBatch(partition, height, cursor, callback));
-    }
-
-    private List<SpendEntry> decodeSpends(ExportPage page, int maxCount) {
+    private List<Spend> decodeSpends(ExportPage page) {
         var pageReader = new ByteReader(network.parameters().networkId(), page.entries());
-        List<SpendEntry> entries = new ArrayList<>();
-        while (pageReader.getRemaining() > 0 && entries.size() < maxCount) {
+        List<Spend> entries = new ArrayList<>();
+        while (pageReader.getRemaining() > 0 && entries.size() < PAYMENTS_PER_BATCH) {
             var reader = new ByteReader(pageReader.getNetworkId(), pageReader.readBytes("entry", Integer.MAX_VALUE));
             if (reader.readByte() == SPEND_ENTRY_TAG) {
-                entries.add(
-                        new SpendEntry(Outcome.readFrom(reader), MemberSet.readFrom(reader), Spend.readFrom(reader)));
+                Outcome.readFrom(reader);
+                MemberSet.readFrom(reader);
+                entries.add(Spend.readFrom(reader));
             }
         }
         return entries;
     }
 
-    private PaymentPath describePayment(SpendEntry entry, int partition, long height) {
-        Spend spend = entry.spend();
-        Committee committee = registry.committees().stream()
-                .filter(candidate -> candidate.id() == spend.committeeId())
-                .findFirst()
-                .orElseThrow();
-        SealedBatch batch = call(callback -> client.getBatch(partition, height, callback));
+    private Optional<Committee> findCommittee(int committeeId) {
+        return registry.committees().stream()
+                .filter(committee -> committee.id() == committeeId)
+                .findFirst();
+    }
+
+    private PaymentPath describePayment(PaymentHistory payment, List<Hash> otherSpendIds) {
+        Spend spend = payment.getSpend();
+        if (findCommittee(spend.committeeId()).isEmpty()) {
+            registry = this.<Registry>call(client::getRegistry);
+        }
+        Committee committee = findCommittee(spend.committeeId()).orElseThrow();
+        PaymentEvent certificate = payment.findCertificate();
         SpendDetails details = call(callback -> client.getSpendDetails(spend, callback));
+        Decision decision = details.status().certificate();
         return new PaymentPath(
                 spend.id(),
                 spend.owner(),
@@ -223,13 +248,12 @@ final class LedgerMonitor {
                 IntStream.range(0, committee.size())
                         .mapToObj(index -> new PaymentPath.VoteView(
                                 getOperatorName(committee.operators().get(index)),
-                                entry.voters().contains(index)))
+                                certificate != null && certificate.voters().contains(index)))
                         .toList(),
-                partition,
-                entry.outcome().getExternalName(),
+                decision == null ? null : decision.outcome().getExternalName(),
+                decision == null ? null : decision.height(),
                 PaymentPath.Settlement.fromDetails(details),
-                height,
-                batch.header().header().computeHash(network.parameters().networkId()));
+                otherSpendIds);
     }
 
     private <T> T call(Consumer<Consumer<CallResult<T>>> operation) {

@@ -1,14 +1,17 @@
 package org.signonce.cluster.console;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
 /**
- * One payment as its ledger batch records it. Amounts are decimal strings, because they may exceed 2^53.
+ * One payment as the ledger records it. Amounts are decimal strings, because they may exceed 2^53.
  *
  * @param votes each member of the committee, and whether the settled certificate holds its vote
+ * @param outcome null, like {@code height}, while the ledger has no certificate
+ * @param otherSpendIds other spends with the payment ID that was looked up
  */
 record PaymentPath(
         Hash spendId,
@@ -20,12 +23,10 @@ record PaymentPath(
         int committeeId,
         int threshold,
         List<VoteView> votes,
-        int partition,
-        String outcome,
+        @Nullable String outcome,
+        @Nullable Long height,
         Settlement settlement,
-        long height,
-        Hash batchHash) {
-
+        List<Hash> otherSpendIds) {
     record InputView(Hash lockId, String start, String end) {}
 
     /** Where the amount had gone when batch {@code confirmedHeight} was the newest confirmed one. The amounts are those of {@link SpendDetails}. */

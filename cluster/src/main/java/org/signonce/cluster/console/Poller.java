@@ -3,14 +3,16 @@ package org.signonce.cluster.console;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The latest result of one query. At most one query runs, so a paused node neither blocks nor accumulates them. */
 final class Poller<T> {
-    /** Both components are null until the first query ends; a failure replaces the value. */
-    record Result<T>(@Nullable T value, @Nullable String error) {}
+    private static final Logger LOG = LoggerFactory.getLogger(Poller.class);
 
     private final Callable<@Nullable T> query;
-    private volatile Result<T> result = new Result<>(null, null);
+    private volatile @Nullable T value;
+    private volatile boolean hasFinished;
     private CompletableFuture<?> running = CompletableFuture.completedFuture(null);
 
     Poller(Callable<@Nullable T> query) {
@@ -29,16 +31,23 @@ final class Poller<T> {
         running.join();
     }
 
-    Result<T> getResult() {
-        return result;
+    /** Returns null until the first query has finished, and after one that failed. */
+    @Nullable
+    T getValue() {
+        return value;
+    }
+
+    boolean hasFinished() {
+        return hasFinished;
     }
 
     private void runQuery() {
         try {
-            result = new Result<>(query.call(), null);
+            value = query.call();
         } catch (Exception exception) {
-            String message = exception.getMessage();
-            result = new Result<>(null, message == null ? exception.toString() : message);
+            LOG.debug("a query failed", exception);
+            value = null;
         }
+        hasFinished = true;
     }
 }

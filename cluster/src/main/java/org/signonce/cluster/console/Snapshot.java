@@ -4,14 +4,20 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.CommitteeStates;
 import org.signonce.cluster.Role;
 import org.signonce.guarantor.control.admin.OperationKind;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** The response of {@code /api/snapshot}. The page's {@code api.d.ts} declares the same types. */
+/** The response of {@code /api/snapshot}. The page's {@code api.d.ts} declares the same types. The verdict is unknown until every source has been asked. */
 record Snapshot(
         String networkId,
+        Health verdict,
+        List<Problem> problems,
+        List<IncidentLog.Incident> incidents,
+        long doubleSpendCount,
         List<Sample> samples,
         List<CommitteeView> committees,
         List<OperatorView> operators,
@@ -19,7 +25,7 @@ record Snapshot(
         @Nullable LedgerView ledger,
         long evidenceCount,
         List<EvidenceView> evidence,
-        List<PaymentPath> payments) {
+        List<RecentPayment> payments) {
 
     /** The health of a committee, an operator, a shard or an operation. */
     enum Health {
@@ -41,21 +47,29 @@ record Snapshot(
             GatewayActivity.@Nullable Rates gateways,
             @Nullable Double settlementLagSeconds) {}
 
-    record NodeView(String name, Role role, String organization, Health health) {}
+    record NodeView(String name, Role role, String organization, Health health, String state) {}
+
+    record RecentPayment(Hash spendId, String amount) {}
 
     record MemberView(String name, Health health, String state) {}
 
+    /** @param spareCount how many more members may fail, if those that the console does not monitor sign */
     record CommitteeView(
-            int id, int threshold, long signingCount, String state, Health health, List<MemberView> members) {}
-
-    /** {@code error} says why the controller did not answer; there are then no shards and no operations. */
-    record OperatorView(
-            String name,
-            Health health,
+            int id,
+            int threshold,
+            long signingCount,
+            long spareCount,
             String state,
-            @Nullable String error,
-            List<ShardView> shards,
-            List<OperationView> operations) {}
+            Health health,
+            List<MemberView> members) {
+        boolean takesNewLocks() {
+            return state.equals(CommitteeStates.getName(NetworkPolicy.CommitteeState.OPEN));
+        }
+    }
+
+    /** There are no shards and no operations if the controller did not answer. */
+    record OperatorView(
+            String name, Health health, String state, List<ShardView> shards, List<OperationView> operations) {}
 
     record ShardView(
             String start,
@@ -78,5 +92,5 @@ record Snapshot(
 
     record LedgerView(long sealedHeight, long confirmedHeight, long certificateCount, long liveLockCount) {}
 
-    record EvidenceView(String operator, PublicKey owner, Hash firstSpendId, Hash secondSpendId) {}
+    record EvidenceView(String operator, PublicKey owner, List<Hash> spendIds) {}
 }

@@ -2,8 +2,14 @@
 
 type Health = "ok" | "degraded" | "failed" | "unknown";
 
+type ApiAnswer = { body: unknown } | { error: { code: string; message: string } };
+
 interface Snapshot {
   network_id: string;
+  verdict: Health;
+  problems: Problem[];
+  incidents: Incident[];
+  double_spend_count: number;
   samples: Sample[];
   committees: CommitteeView[];
   operators: OperatorView[];
@@ -11,7 +17,19 @@ interface Snapshot {
   ledger?: LedgerView | null;
   evidence_count: number;
   evidence: EvidenceView[];
-  payments: PaymentPath[];
+  payments: { spend_id: string; amount: string }[];
+}
+
+interface Problem {
+  subject: string;
+  health: Health;
+  message: string;
+}
+
+interface Incident {
+  problem: Problem;
+  start_millis: number;
+  end_millis?: number | null;
 }
 
 interface Sample {
@@ -24,7 +42,6 @@ interface GatewayRates {
   accepted_per_second: number;
   conflicts_per_second: number;
   failed_per_second: number;
-  conflict_count: number;
   backlog_age_seconds: number;
   p50_millis?: number | null;
   p99_millis?: number | null;
@@ -35,6 +52,7 @@ interface NodeView {
   role: "guarantor" | "ledger" | "gateway" | "watchtower";
   organization: string;
   health: Health;
+  state: string;
 }
 
 interface CommitteeView {
@@ -50,7 +68,6 @@ interface OperatorView {
   name: string;
   health: Health;
   state: string;
-  error?: string | null;
   shards: ShardView[];
   operations: OperationView[];
 }
@@ -86,8 +103,7 @@ interface LedgerView {
 interface EvidenceView {
   operator: string;
   owner: string;
-  first_spend_id: string;
-  second_spend_id: string;
+  spend_ids: string[];
 }
 
 interface PaymentPath {
@@ -100,8 +116,7 @@ interface PaymentPath {
   committee_id: number;
   threshold: number;
   votes: { operator: string; voted: boolean }[];
-  partition: number;
-  outcome: string;
+  outcome?: string | null;
   settlement: {
     confirmed_height: number;
     reversed: boolean;
@@ -112,6 +127,6 @@ interface PaymentPath {
     refunded_amount: string;
     refund_owed_amount: string;
   };
-  height: number;
-  batch_hash: string;
+  height?: number | null;
+  other_spend_ids: string[];
 }

@@ -25,8 +25,8 @@ export function createElement(tagName, className, ...children) {
  * @param {Health} health
  * @param {string} text
  */
-export function createBadge(health, text, title = "") {
-  return Object.assign(createElement("span", `badge ${health}`, text), { title });
+export function createBadge(health, text) {
+  return createElement("span", `badge ${health}`, text);
 }
 
 /** @param {Content[]} children */
@@ -35,11 +35,13 @@ export function createChips(...children) {
 }
 
 /**
- * Abbreviates a key or a hash; the tooltip has all of it.
- * @param {string} hex
+ * Returns a button that looks the spend up.
+ * @param {string} spendId
  */
-export function createShortHex(hex) {
-  return Object.assign(createElement("code", "", `${hex.slice(0, 12)}…`), { title: hex });
+export function createSpendButton(spendId, label = `${spendId.slice(0, 8)}…`) {
+  const button = createElement("button", "", label);
+  button.dataset["id"] = spendId;
+  return button;
 }
 
 /**
@@ -49,28 +51,59 @@ export function createShortHex(hex) {
  */
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createElement("p", "empty", emptyText);
-  /** @type {(tagName: "th" | "td", cells: Content[]) => Node} */
-  const createRow = (tagName, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tagName, "", cell)));
+  /** @type {(cell: Content, index: number) => Node} */
+  const createCell = (cell, index) => {
+    const element = createElement("td", "", cell);
+    element.dataset["label"] = headings[index];
+    return element;
+  };
   return createElement(
     "table",
-    "",
-    createElement("thead", "", createRow("th", headings)),
-    createElement("tbody", "", ...rows.map((row) => createRow("td", row))),
+    "rows",
+    createElement("thead", "", createElement("tr", "", ...headings.map((heading) => createElement("th", "", heading)))),
+    createElement("tbody", "", ...rows.map((row) => createElement("tr", "", ...row.map(createCell)))),
   );
 }
 
 /**
- * Leaves unchanged content in place, which preserves the selection, the focus and an open tooltip.
+ * Updates the existing elements in place, which preserves the focus, the selection and open details.
  * @param {string} id
  * @param {Node[]} children
  */
 export function setContent(id, ...children) {
-  const parent = getElement(id);
-  const isUnchanged =
-    parent.childNodes.length === children.length &&
-    children.every((child, index) => child.isEqualNode(parent.childNodes[index] ?? null));
-  if (!isUnchanged) parent.replaceChildren(...children);
+  updateChildren(getElement(id), children);
+}
+
+/**
+ * @param {Element} parent
+ * @param {Node[]} children
+ */
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const existing = parent.childNodes[index];
+    if (existing === undefined) {
+      parent.append(child);
+    } else if (existing instanceof Element && child instanceof Element && existing.tagName === child.tagName) {
+      updateAttributes(existing, child);
+      updateChildren(existing, Array.from(child.childNodes));
+    } else if (!existing.isEqualNode(child)) {
+      existing.replaceWith(child);
+    }
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+}
+
+/**
+ * @param {Element} target
+ * @param {Element} source
+ */
+function updateAttributes(target, source) {
+  for (const name of new Set([...target.getAttributeNames(), ...source.getAttributeNames()])) {
+    const value = source.getAttribute(name);
+    if (name === "open" || value === target.getAttribute(name)) continue;
+    if (value === null) target.removeAttribute(name);
+    else target.setAttribute(name, value);
+  }
 }
 
 /** @param {number | null | undefined} value */

@@ -2,7 +2,7 @@ import {
   createBadge,
   createChips,
   createElement,
-  createShortHex,
+  createSpendButton,
   createTable,
   formatNumber,
   setContent,
@@ -42,7 +42,7 @@ function createTile(label, value, detail, health = "") {
 }
 
 /** @param {Snapshot} snapshot */
-function renderSummary({ samples, nodes, ledger, evidence_count }) {
+function renderSummary({ verdict, samples, nodes, ledger, evidence_count, double_spend_count }) {
   const sample = samples.at(-1);
   const rates = sample?.gateways;
   const readyCount = nodes.filter((node) => node.health === "ok").length;
@@ -62,63 +62,49 @@ function renderSummary({ samples, nodes, ledger, evidence_count }) {
     createTile(
       "Settlement lag",
       `${formatNumber(sample?.settlement_lag_seconds, 1)} s`,
-      ledger ? `batch ${formatNumber(ledger.confirmed_height)} confirmed` : "the ledger does not answer",
-      ledger ? "" : "failed",
+      ledger ? `batch ${formatNumber(ledger.confirmed_height)} confirmed` : "waiting for the ledger",
+      ledger || verdict === "unknown" || verdict === "ok" ? "" : "degraded",
     ),
     createTile(
       "Nodes ready",
       `${readyCount} of ${nodes.length}`,
       `${formatNumber(ledger?.live_lock_count)} live locks`,
-      readyCount < nodes.length ? "degraded" : "",
+      nodes.some((node) => node.health === "failed") ? verdict : "",
     ),
-    createTile("Double spends refused", formatNumber(rates?.conflict_count), "since the gateways started"),
+    createTile("Double spends refused", formatNumber(double_spend_count), "seen by this console"),
     createTile("Evidence", formatNumber(evidence_count), "proofs of equivocation", evidence_count > 0 ? "failed" : ""),
   );
 }
 
-/**
- * @param {NodeView} node
- * @param {string} label
- */
-function createNodeBadge(node, label) {
-  return createBadge(node.health, label, `${node.name}: ${node.health === "ok" ? "ready" : "not ready"}`);
+/** @param {{ name: string, health: Health, state: string }} subject */
+function describeState({ name, health, state }) {
+  return health === "ok" ? name : `${name}: ${state}`;
 }
 
-/**
- * @param {ShardView} shard
- * @returns {HTMLElement}
- */
-function createShardBadge(shard) {
-  const details = [
-    `shard from key ${shard.start}: ${shard.state}, epoch ${shard.epoch}`,
-    `members, primary first: ${shard.members.join(", ")}`,
-    `${formatNumber(shard.locks)} locks`,
-  ];
-  return createBadge(shard.health, shard.start, details.join("\n"));
+/** @param {{ name: string, health: Health, state: string }} subject */
+function createStateBadge(subject) {
+  return createBadge(subject.health, describeState(subject));
 }
 
 /** @param {Snapshot} snapshot */
 function renderOperators({ operators, nodes }) {
-  const rows = operators.map((operator) => {
-    const sumShards = (/** @type {"locks" | "votes_per_second"} */ field) =>
-      operator.shards.length === 0 ? null : operator.shards.reduce((sum, shard) => sum + shard[field], 0);
-    return [
-      createElement("strong", "", operator.name),
-      createBadge(operator.health, operator.state),
-      createChips(
-        ...nodes
-          .filter((node) => node.organization === operator.name)
-          .map((node) => createNodeBadge(node, node.name.replace(`${operator.name}-`, ""))),
-      ),
-      operator.error
-        ? createElement("small", "", operator.error)
-        : createChips(...operator.shards.map(createShardBadge)),
-      formatNumber(sumShards("locks")),
-      formatNumber(sumShards("votes_per_second")),
-    ];
+  const entries = operators.map((operator) => {
+    const rows = operator.shards.map((shard) => [
+      createElement("code", "", shard.start),
+      createBadge(shard.health, shard.state),
+      shard.members.join(", "),
+      ...[shard.epoch, shard.locks, shard.votes_per_second].map((value) => formatNumber(value)),
+    ]);
+    const headings = ["Shard from key", "State", "Members, primary first", "Epoch", "Locks", "Votes/s"];
+    return createElement(
+      "details",
+      "",
+      createElement("summary", operator.health, describeState(operator)),
+      createChips(...nodes.filter((node) => node.organization === operator.name).map(createStateBadge)),
+      createTable(headings, rows, "The operator's controller has not reported its shards."),
+    );
   });
-  const headings = ["Operator", "State", "Nodes", "Shards, by first key", "Locks", "Votes/s"];
-  setContent("operators", createTable(headings, rows, "The cluster directory has no operator."));
+  setContent("operators", ...entries);
 }
 
 const COMMITTEE_STATE_SUFFIXES = {
@@ -138,7 +124,8 @@ function renderCommittees(committees) {
         `Committee ${id}, ${threshold}-of-${members.length}${COMMITTEE_STATE_SUFFIXES[state]}`,
         createBadge(health, `${signing_count} of ${members.length} signing`),
       ),
-      createChips(...members.map((member) => createBadge(member.health, member.name, member.state))),
+      createChips(...members.filter((member) => member.health !== "ok").map(createStateBadge)),
+      createElement("details", "muted", createElement("summary", "", "Members"), members.map(({ name }) => name).join(", ")),
     ),
   );
   setContent("committees", ...groups);
@@ -150,7 +137,7 @@ function renderServices(nodes) {
     createElement(
       "div",
       "group chips",
-      ...nodes.filter((node) => node.role === role).map((node) => createNodeBadge(node, node.name)),
+      ...nodes.filter((node) => node.role === role).map(createStateBadge),
     ),
   );
   setContent("services", ...groups);
@@ -187,8 +174,9 @@ function renderOperations(operators) {
 function renderEvidence(evidence) {
   const rows = evidence.map((entry) => [
     createBadge("failed", entry.operator),
-    ...[entry.owner, entry.first_spend_id, entry.second_spend_id].map(createShortHex),
+    createElement("code", "", entry.owner),
+    createChips(...entry.spend_ids.map((spendId) => createSpendButton(spendId))),
   ]);
   const emptyText = "None. A double spend that honest operators refuse leaves no evidence.";
-  setContent("evidence", createTable(["Operator", "Owner", "First spend", "Second spend"], rows, emptyText));
+  setContent("evidence", createTable(["Operator", "Owner", "Spends"], rows, emptyText));
 }

@@ -2,13 +2,16 @@ import { createBadge, getElement, setContent } from "./dom.js";
 import { renderHealth } from "./health.js";
 import { PaymentPanel } from "./payments.js";
 import { createPlots } from "./plots.js";
+import { renderMissingVerdict, renderVerdict } from "./verdict.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
+/** What the page shows counts as stale once the request that would replace it has taken this long. */
+const STALE_AFTER_MILLIS = 2500;
 const TOKEN_KEY = "token";
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
-const paymentPanel = new PaymentPanel();
+const paymentPanel = new PaymentPanel(fetchJson);
 const drawPlots = createPlots();
 
 /** Moves the token out of the address bar, so that it is in no bookmark and no screenshot. */
@@ -21,28 +24,28 @@ function storeToken() {
 
 /**
  * @param {string} path
- * @returns {Promise<unknown>}
+ * @param {() => void} onStale runs if the answer is late
+ * @returns {Promise<ApiAnswer>}
  */
-async function fetchJson(path) {
-  const response = await fetch(path, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ""}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-  });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error.message);
-  return body;
-}
-
-/** @param {unknown} error */
-function getMessage(error) {
-  return error instanceof Error ? error.message : String(error);
+async function fetchJson(path, onStale) {
+  const staleTimer = setTimeout(onStale, STALE_AFTER_MILLIS);
+  try {
+    const response = await fetch(path, {
+      headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ""}` },
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    });
+    const body = await response.json();
+    return response.ok ? { body } : { error: { code: body.error.code, message: body.error.message } };
+  } catch {
+    return { error: { code: "unreachable", message: "the console cannot be reached" } };
+  } finally {
+    clearTimeout(staleTimer);
+  }
 }
 
 /** @param {string | null} errorMessage */
 function renderConnection(errorMessage) {
-  const banner = getElement("error");
-  banner.hidden = errorMessage === null;
-  banner.textContent = errorMessage === null ? "" : `No current data: ${errorMessage}`;
+  if (errorMessage !== null) renderMissingVerdict(errorMessage);
   main.classList.toggle("stale", errorMessage !== null);
   setContent("connection", errorMessage === null ? createBadge("ok", "live") : createBadge("failed", "disconnected"));
 }
@@ -50,35 +53,27 @@ function renderConnection(errorMessage) {
 async function pollSnapshot() {
   const startMillis = performance.now();
   try {
-    const snapshot = /** @type {Snapshot} */ (await fetchJson("api/snapshot"));
-    main.hidden = false;
-    getElement("network").textContent = `network ${snapshot.network_id.slice(0, 12)} · read-only`;
-    renderHealth(snapshot);
-    drawPlots(snapshot.samples);
-    paymentPanel.applySnapshot(snapshot);
-    renderConnection(null);
+    const answer = await fetchJson("api/snapshot", () => renderConnection("the console does not answer"));
+    if ("error" in answer) renderConnection(answer.error.message);
+    else renderSnapshot(/** @type {Snapshot} */ (answer.body));
   } catch (error) {
-    renderConnection(getMessage(error));
+    renderConnection("the page cannot show the console's answer; reload it");
+    reportError(error);
   }
   setTimeout(pollSnapshot, POLL_INTERVAL_MILLIS - (performance.now() - startMillis));
 }
 
-/** @param {Event} event */
-async function findPayment(event) {
-  event.preventDefault();
-  const spendId = /** @type {HTMLInputElement} */ (getElement("spend-id")).value.trim();
-  const status = getElement("search-status");
-  status.textContent = "Searching…";
-  try {
-    const payment = await fetchJson(`api/payments/${encodeURIComponent(spendId)}`);
-    paymentPanel.selectPayment(/** @type {PaymentPath} */ (payment));
-    status.textContent = "";
-  } catch (error) {
-    status.textContent = getMessage(error);
-  }
+/** @param {Snapshot} snapshot */
+function renderSnapshot(snapshot) {
+  main.hidden = false;
+  getElement("network").textContent = `network ${snapshot.network_id.slice(0, 12)} · read-only`;
+  renderVerdict(snapshot);
+  renderHealth(snapshot);
+  drawPlots(snapshot.samples);
+  paymentPanel.renderRecentPayments(snapshot.payments);
+  renderConnection(null);
 }
 
 storeToken();
 window.addEventListener("hashchange", storeToken);
-getElement("search").addEventListener("submit", findPayment);
 await pollSnapshot();

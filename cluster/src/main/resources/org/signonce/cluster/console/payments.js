@@ -1,46 +1,81 @@
-import { createBadge, createChips, createElement, createShortHex, formatNumber, setContent } from "./dom.js";
+import {
+  createBadge,
+  createChips,
+  createElement,
+  createSpendButton,
+  formatNumber,
+  getElement,
+  setContent,
+} from "./dom.js";
 
-/** The payment path and the list of sampled payments. The selected payment stays until the user selects another. */
+const REFRESH_INTERVAL_MILLIS = 1000;
+
+/** @type {Record<string, string>} */
+const ERROR_TITLES = { not_found: "Not found", invalid_argument: "Invalid ID" };
+
+/** Shows one payment and reads it again every second. It never keeps a state that it could not read again. */
 export class PaymentPanel {
-  /** @type {PaymentPath | undefined} */
-  #selected;
-  /** @type {PaymentPath[]} */
-  #recent = [];
-  #confirmedHeight = 0;
+  #fetchJson;
+  /** Identifies the newest lookup, so that a late answer to an earlier one is dropped. */
+  #lookupCount = 0;
 
-  /** @param {Snapshot} snapshot */
-  applySnapshot(snapshot) {
-    this.#recent = snapshot.payments;
-    this.#confirmedHeight = snapshot.ledger?.confirmed_height ?? this.#confirmedHeight;
-    this.selectPayment(this.#selected ?? this.#recent[0]);
+  /** @param {(path: string, onStale: () => void) => Promise<ApiAnswer>} fetchJson */
+  constructor(fetchJson) {
+    this.#fetchJson = fetchJson;
+    const input = /** @type {HTMLInputElement} */ (getElement("payment-id"));
+    getElement("search").addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.#selectPayment(input.value.trim());
+    });
+    document.addEventListener("click", ({ target }) => {
+      const id = target instanceof HTMLElement ? target.dataset["id"] : undefined;
+      if (id === undefined) return;
+      input.value = id;
+      this.#selectPayment(id);
+      getElement("path").scrollIntoView({ block: "nearest" });
+    });
   }
 
-  /** @param {PaymentPath | undefined} payment */
-  selectPayment(payment) {
-    this.#selected = payment;
-    if (payment === undefined) {
-      setContent("path", createElement("p", "empty", "No payment is in a recent batch."));
-      return;
-    }
-    setContent(
-      "path",
-      createElement("p", "muted", "Spend ", createElement("code", "", payment.spend_id)),
-      createElement("ol", "steps", ...createSteps(payment, this.#confirmedHeight)),
-    );
+  /** @param {Snapshot["payments"]} payments */
+  renderRecentPayments(payments) {
+    // A button must not change its payment while the user is about to press it.
+    if (document.querySelector("#payments :focus-visible") !== null) return;
     setContent(
       "payments",
-      createElement("small", "", "From recent batches:"),
-      ...this.#recent.map((recent) => this.#createButton(recent)),
+      createElement("small", "", payments.length > 0 ? "From recent batches:" : "No payment is in a recent batch."),
+      ...payments.map(({ spend_id, amount }) =>
+        createSpendButton(spend_id, `${spend_id.slice(0, 8)} · ${formatAmount(amount)}`),
+      ),
     );
   }
 
-  /** @param {PaymentPath} payment */
-  #createButton(payment) {
-    const button = createElement("button", "", `${payment.spend_id.slice(0, 8)} · ${formatAmount(payment.amount)}`);
-    button.setAttribute("aria-pressed", String(payment.spend_id === this.#selected?.spend_id));
-    button.addEventListener("click", () => this.selectPayment(payment));
-    return button;
+  /** @param {string} id */
+  async #selectPayment(id) {
+    const lookupIndex = ++this.#lookupCount;
+    /** @param {Node[]} children */
+    const render = (...children) => lookupIndex === this.#lookupCount && setContent("path", ...children);
+    render(createOutcome("unknown", "Searching", id));
+    while (lookupIndex === this.#lookupCount) {
+      const answer = await this.#fetchJson(`api/payments/${encodeURIComponent(id)}`, () =>
+        render(createOutcome("unknown", "Unknown", `${id}: the ledger or the console does not answer`)),
+      );
+      if ("error" in answer) {
+        render(createOutcome("unknown", ERROR_TITLES[answer.error.code] ?? "Unknown", `${id}: ${answer.error.message}`));
+      } else {
+        render(...describePayment(/** @type {PaymentPath} */ (answer.body)));
+      }
+      await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLIS));
+    }
   }
+}
+
+/**
+ * @param {Health} health
+ * @param {string} title
+ * @param {string} detail
+ */
+function createOutcome(health, title, detail) {
+  return createElement("p", "", createBadge(health, title), " ", createElement("span", "muted", detail));
 }
 
 /** @param {string} cents */
@@ -83,42 +118,48 @@ function describeSettlement(settlement) {
 
 /**
  * @param {PaymentPath} payment
- * @param {number} confirmedHeight
+ * @returns {[Health, string]}
  */
-function createSteps(payment, confirmedHeight) {
-  const voteCount = payment.votes.filter((vote) => vote.voted).length;
-  const votes = payment.votes.map(({ operator, voted }) =>
-    createBadge(voted ? "ok" : "unknown", operator, voted ? "in the certificate" : "not in the certificate"),
-  );
-  const isConfirmed = payment.height <= confirmedHeight;
-  const { reversed, lock_paid_amount, bond_paid_amount } = payment.settlement;
-  const isPaid = !reversed && BigInt(lock_paid_amount) + BigInt(bond_paid_amount) === BigInt(payment.amount);
-  const unpaidSuffix = reversed ? " as reversed" : ", not paid in full";
-  return [
+function getOutcome({ amount, height, settlement }) {
+  const repaidAmount = BigInt(settlement.refunded_amount) + BigInt(settlement.refund_owed_amount);
+  if (settlement.reversed) return ["failed", "Reversed"];
+  if (BigInt(settlement.lock_paid_amount) + BigInt(settlement.bond_paid_amount) < BigInt(amount)) {
+    return ["degraded", "Not paid in full"];
+  }
+  if (repaidAmount > 0n) return ["degraded", repaidAmount < BigInt(amount) ? "Partly refunded" : "Refunded"];
+  return (height ?? Infinity) <= settlement.confirmed_height ? ["ok", "Confirmed"] : ["unknown", "Awaiting confirmation"];
+}
+
+/** @param {PaymentPath} payment */
+function describePayment(payment) {
+  const [health, title] = getOutcome(payment);
+  const { outcome, height, settlement, other_spend_ids } = payment;
+  const voters = payment.votes.filter((vote) => vote.voted).map((vote) => vote.operator);
+  const steps = [
     createStep(
-      "ok",
-      `1. Signed for ${formatAmount(payment.amount)}`,
-      ["Owner ", createShortHex(payment.owner), `, terminal ${payment.terminal_id}`],
-      ...payment.inputs.flatMap((input) => [
-        ["Lock ", createShortHex(input.lock_id)],
-        [`Coins [${input.start}, ${input.end})`],
+      health,
+      `Signed for ${formatAmount(payment.amount)} at terminal ${payment.terminal_id}`,
+      ["Owner ", createElement("code", "", payment.owner)],
+      ["Payee ", createElement("code", "", payment.payee)],
+      ...payment.inputs.map(({ start, end, lock_id }) => [
+        `Coins [${start}, ${end}) of lock `,
+        createElement("code", "", lock_id),
       ]),
     ),
-    createStep("ok", `2. Voted by ${voteCount} of committee ${payment.committee_id}`, [createChips(...votes)]),
     createStep(
-      isPaid ? "ok" : "degraded",
-      `3. Certificate ${payment.outcome.replaceAll("_", " ")}${payment.settlement.reversed ? ", reversed" : ""}`,
-      [`Threshold ${payment.threshold} of ${payment.votes.length}`],
-      [`Ledger partition ${payment.partition}`],
-      ["Payee ", createShortHex(payment.payee)],
-      [`As of confirmed batch ${formatNumber(payment.settlement.confirmed_height)}:`],
-      ...describeSettlement(payment.settlement),
+      health,
+      outcome ? `Certificate ${outcome.replaceAll("_", " ")} in batch ${formatNumber(height)}` : "No certificate",
+      [`Committee ${payment.committee_id}, ${payment.threshold}-of-${payment.votes.length}`],
+      voters.length > 0 ? [`Votes of ${voters.join(", ")}`] : [],
     ),
-    createStep("ok", `4. Sealed in batch ${formatNumber(payment.height)}`, ["Hash ", createShortHex(payment.batch_hash)]),
-    createStep(
-      isConfirmed ? (isPaid ? "ok" : "degraded") : "unknown",
-      isConfirmed ? `5. Confirmed${isPaid ? "" : unpaidSuffix}` : "5. Awaiting confirmation",
-      [`The ledger has confirmed batch ${formatNumber(confirmedHeight)}`],
-    ),
+    createStep(health, "Amounts", ...describeSettlement(settlement), [
+      `The ledger has confirmed batch ${formatNumber(settlement.confirmed_height)}`,
+    ]),
+  ];
+  const others = other_spend_ids.map((spendId) => createSpendButton(spendId));
+  return [
+    createOutcome(health, title, `Spend ${payment.spend_id}`),
+    createChips(...(others.length > 0 ? ["Other spends with this payment ID:", ...others] : [])),
+    createElement("ol", "steps", ...steps),
   ];
 }

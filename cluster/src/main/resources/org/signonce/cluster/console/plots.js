@@ -3,7 +3,7 @@ import { formatNumber, getElement } from "./dom.js";
 export const LATENCY_LIMIT_MILLIS = 300;
 const PLOT_HEIGHT = 170;
 const MIN_WINDOW_SECONDS = 60;
-/** Samples further apart than this are not joined: no page was open in between. */
+/** Samples further apart than this are not joined: the console did not run in between. */
 const MAX_GAP_MILLIS = 10_000;
 const [BLUE, VIOLET, AMBER, RED] = ["#2563eb", "#8b5cf6", "#d97706", "#dc2626"];
 

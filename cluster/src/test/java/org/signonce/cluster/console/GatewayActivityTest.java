@@ -20,6 +20,7 @@ class GatewayActivityTest {
         recordAccepted(metrics, 90, 0.007);
         recordAccepted(metrics, 10, 0.25);
         countOutcomes(metrics, "refused", "conflict", 4);
+        countOutcomes(metrics, "refused", "wrong_amount", 6);
         countOutcomes(metrics, "timed_out", "", 2);
 
         GatewayActivity.Interval interval = activity.recordPage(metrics.formatPrometheusText(), 2 * SECOND_NANOS);
@@ -28,7 +29,7 @@ class GatewayActivityTest {
         assertThat(rates.acceptedPerSecond()).isEqualTo(100);
         assertThat(rates.conflictsPerSecond()).isEqualTo(4);
         assertThat(rates.failedPerSecond()).isEqualTo(2);
-        assertThat(rates.conflictCount()).isEqualTo(8);
+        assertThat(rates.failuresByCode()).containsOnlyKeys("timed_out");
         assertThat(rates.p50Millis()).isBetween(5.0, 10.0);
         assertThat(rates.p99Millis()).isCloseTo(290, within(0.01));
     }

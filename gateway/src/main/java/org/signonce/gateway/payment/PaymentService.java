@@ -55,6 +55,7 @@ public final class PaymentService {
     private final GroupStateSynchronizer groupState;
     private final RetryResolver retries;
     private final PaymentMetrics metrics;
+    private final RecentConflicts conflicts = new RecentConflicts();
     private final AttemptTable attempts = new AttemptTable();
     private final PaymentQueue.Listener queueListener = new PaymentQueue.Listener() {
         @Override
@@ -344,10 +345,18 @@ public final class PaymentService {
         admission.release(attempt.permit, outcome);
     }
 
+    /** See {@link RecentConflicts}. */
+    public List<Long> listRecentConflicts() {
+        return conflicts.listFingerprints();
+    }
+
     private void deliverOutcome(PaymentAttempt attempt, long nowMillis) {
         PaymentOutcome outcome = Objects.requireNonNull(attempt.getOutcome());
         metrics.countOutcome(outcome);
         admission.recordOutcome(attempt.permit, outcome, nowMillis);
+        if (outcome.refusal() == RefusalCode.CONFLICT) {
+            conflicts.addSpend(attempt.request.payment().spend());
+        }
         if (outcome.isAccepted()) {
             metrics.recordAcceptLatency(nowMillis - attempt.permit.startMillis());
         }

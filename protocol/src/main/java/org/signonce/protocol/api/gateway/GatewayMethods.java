@@ -67,7 +67,7 @@ public final class GatewayMethods {
      * ledger, and with {@code FAILED_PRECONDITION} if several payments with that ID are paid.
      */
     public static final Method<PaymentLookup, Spend> FIND_PAYMENT = new Method<>(
-            415, "gateway.find_payment", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Codec.of(Spend::readFrom));
+            441, "gateway.find_payment", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Codec.of(Spend::readFrom));
 
     /**
      * Completes voided spends, for any caller. The outcome is {@code VOIDED} if the gateway has taken on the work or the
