@@ -36,6 +36,7 @@ import org.signonce.protocol.crypto.PublicKey;
  * block       0, pointer, height, block index
  * </pre>
  */
+@SuppressWarnings("ByteBufferBackingArray") // startKey allocates every buffer.
 public final class PaymentIndex implements Closeable {
     private static final Domain KEY_DOMAIN = new Domain("ledger/payment-index");
     private static final byte VERSION = 1;
@@ -51,8 +52,8 @@ public final class PaymentIndex implements Closeable {
     private boolean isClosed;
 
     @FunctionalInterface
-    private interface KeysCall<T extends @Nullable Object> {
-        T call(SortedKeys open) throws IOException;
+    private interface KeysCall {
+        byte @Nullable [] call(SortedKeys open) throws IOException;
     }
 
     public PaymentIndex(StreamStore store) {
@@ -73,7 +74,7 @@ public final class PaymentIndex implements Closeable {
             throws IOException {
         lineage = historyLineage;
         openKeys(isCorrupt);
-        byte[] label = this.<byte @Nullable []>callKeys(SortedKeys::readLabel);
+        byte[] label = callKeys(SortedKeys::readLabel);
         if (label == null) {
             return START;
         }
@@ -126,7 +127,7 @@ public final class PaymentIndex implements Closeable {
                             .writeLong(lineage)
                             .write(end)
                             .toByteArray());
-            return open;
+            return null;
         });
     }
 
@@ -192,11 +193,11 @@ public final class PaymentIndex implements Closeable {
     }
 
     private byte @Nullable [] findCeiling(byte[] key) throws IOException {
-        return this.<byte @Nullable []>callKeys(open -> open.findCeiling(key));
+        return callKeys(open -> open.findCeiling(key));
     }
 
     /** After an error, every call fails until the next {@link #open}. */
-    private synchronized <T extends @Nullable Object> T callKeys(KeysCall<T> call) throws IOException {
+    private synchronized byte @Nullable [] callKeys(KeysCall call) throws IOException {
         if (keys == null) {
             throw new IOException("the payment index is not open");
         }

@@ -2,6 +2,7 @@ package org.signonce.protocol.api.ledger;
 
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.api.ledger.PaymentEvent.Kind;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -12,8 +13,7 @@ import org.signonce.protocol.crypto.PublicKey;
  *
  * @param kind null selects all kinds
  */
-public record PaymentFeedQuery(
-        PublicKey payee, PaymentEvent.@Nullable Kind kind, PaymentEvent.Position start, int limit)
+public record PaymentFeedQuery(PublicKey payee, @Nullable Kind kind, PaymentEvent.Position start, int limit)
         implements Encodable {
     public static final int MAX_LIMIT = 1000;
 
@@ -24,7 +24,7 @@ public record PaymentFeedQuery(
     public static PaymentFeedQuery readFrom(ByteReader reader) {
         return new PaymentFeedQuery(
                 PublicKey.readFrom(reader),
-                reader.readOptional(PaymentEvent.Kind::readFrom),
+                reader.readOptional(Kind::readFrom),
                 PaymentEvent.Position.readFrom(reader),
                 reader.readBoundedInt("limit", MAX_LIMIT));
     }
