@@ -11,7 +11,6 @@ import org.signonce.runtime.config.Json;
 /** Reads a node's health and metrics endpoints. */
 public final class NodeProbe {
     private static final int TIMEOUT_MILLIS = 3_000;
-    private static final int MAX_REASON_BYTES = 500;
 
     private NodeProbe() {}
 
@@ -50,30 +49,11 @@ public final class NodeProbe {
         }
     }
 
-    /** Returns why {@code node} is not ready, or null if it is. Throws if it does not answer. */
-    public static @Nullable String fetchUnreadyReason(NodeSpec node) throws IOException {
-        HttpURLConnection connection = openConnection(node, "/readyz");
-        try {
-            if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
-                return null;
-            }
-            InputStream body = connection.getErrorStream();
-            return body == null ? "" : new String(body.readNBytes(MAX_REASON_BYTES), StandardCharsets.UTF_8).strip();
-        } finally {
-            connection.disconnect();
-        }
-    }
-
-    private static HttpURLConnection openConnection(NodeSpec node, String path) throws IOException {
+    /** Returns the body of {@code /livez}, {@code /readyz}, {@code /status} or {@code /metrics}. */
+    public static String fetchPage(NodeSpec node, String path) throws IOException {
         var connection = (HttpURLConnection) node.resolveAdminUri(path).toURL().openConnection(Proxy.NO_PROXY);
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
-        return connection;
-    }
-
-    /** Returns the body of {@code /livez}, {@code /readyz}, {@code /status} or {@code /metrics}. */
-    public static String fetchPage(NodeSpec node, String path) throws IOException {
-        HttpURLConnection connection = openConnection(node, path);
         try (InputStream body = connection.getInputStream()) {
             return new String(body.readAllBytes(), StandardCharsets.UTF_8);
         } finally {

@@ -30,6 +30,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -150,7 +151,10 @@ final class ClusterMonitor implements AutoCloseable {
     }
 
     private static String fetchNodeState(NodeSpec node) throws IOException {
-        String reason = NodeProbe.fetchUnreadyReason(node);
+        String reason = Json.getMapper()
+                .readTree(NodeProbe.fetchPage(node, "/status"))
+                .path("not_ready_reason")
+                .textValue();
         return reason == null ? READY : "not ready (%s)".formatted(reason);
     }
 
@@ -235,9 +239,7 @@ final class ClusterMonitor implements AutoCloseable {
                         .map(evidence -> new Snapshot.EvidenceView(
                                 ledger.getOperatorName(evidence.operator()),
                                 evidence.firstSpend().owner(),
-                                List.of(
-                                        evidence.firstSpend().id(),
-                                        evidence.getSecondId())))
+                                List.of(evidence.firstSpend().id(), evidence.getSecondId())))
                         .toList(),
                 ledger.getRecentPayments());
     }

@@ -17,6 +17,7 @@ final class Entries {
     static final int REVERSAL_TAG = 6;
     static final int REFUND_TAG = 7;
     static final int CLAIM_PAYMENT_TAG = 10;
+    static final int REFUND_ADVANCE_TAG = 18;
 
     private Entries() {}
 

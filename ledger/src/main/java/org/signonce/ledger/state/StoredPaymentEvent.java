@@ -36,15 +36,7 @@ public record StoredPaymentEvent(
     }
 
     public PaymentEvent resolveNonce(PartitionState state) {
-        return operationId == null
-                ? event
-                : new PaymentEvent(
-                        event.position(),
-                        event.kind(),
-                        event.amount(),
-                        event.voters(),
-                        state.findOperationNonce(operationId),
-                        event.spend());
+        return operationId == null ? event : event.withRefundNonce(state.findOperationNonce(operationId));
     }
 
     private static void addRepayment(ByteReader entry, BlockLocation location, List<StoredPaymentEvent> events) {
@@ -55,6 +47,10 @@ public record StoredPaymentEvent(
         } else if (tag == Entries.REVERSAL_TAG) {
             Outcome.readFrom(entry);
         } else {
+            if (tag == Entries.REFUND_ADVANCE_TAG && !events.isEmpty()) {
+                StoredPaymentEvent repayment = events.removeLast();
+                events.add(new StoredPaymentEvent(repayment.event().markAdvanced(), repayment.operationId()));
+            }
             return;
         }
         PaymentEvent.Kind kind = operationId == null ? PaymentEvent.Kind.REVERSED : PaymentEvent.Kind.REFUNDED;
@@ -64,6 +60,7 @@ public record StoredPaymentEvent(
                 entry.readVarint(),
                 MemberSet.EMPTY,
                 null,
+                false,
                 Spend.readFrom(entry));
         events.add(new StoredPaymentEvent(event, operationId));
     }
@@ -78,7 +75,7 @@ public record StoredPaymentEvent(
                 Spend spend = command.spends().get(index).spend();
                 PaymentEvent.Kind kind = getKind(Outcome.fromId(outcomeIds[index]));
                 var event = new PaymentEvent(
-                        location.getPosition(index), kind, spend.amount(), command.voters()[index], null, spend);
+                        location.getPosition(index), kind, spend.amount(), command.voters()[index], null, false, spend);
                 events.add(new StoredPaymentEvent(event, null));
             }
         }

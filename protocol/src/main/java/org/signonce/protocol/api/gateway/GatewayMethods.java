@@ -2,9 +2,9 @@ package org.signonce.protocol.api.gateway;
 
 import java.util.List;
 import java.util.function.Function;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;

@@ -15,6 +15,7 @@ import org.signonce.protocol.codec.Encodable;
  * @param amount what a reversal or refund pays back, and otherwise the spend's amount
  * @param voters empty unless the entry is a certificate
  * @param refundNonce identifies a refund among those of its spend; null if the ledger has not stored it
+ * @param isAdvanced whether a repayment went to the owner's return balance, and so debited the payee in the same batch
  */
 public record PaymentEvent(
         Position position,
@@ -22,7 +23,9 @@ public record PaymentEvent(
         long amount,
         MemberSet voters,
         @Nullable Long refundNonce,
-        Spend spend) implements Encodable {
+        boolean isAdvanced,
+        Spend spend)
+        implements Encodable {
     /** The order is the wire format. */
     public enum Kind implements Encodable {
         /** The certificate paid the payee. */
@@ -82,6 +85,14 @@ public record PaymentEvent(
         }
     }
 
+    public PaymentEvent withRefundNonce(@Nullable Long nonce) {
+        return new PaymentEvent(position, kind, amount, voters, nonce, isAdvanced, spend);
+    }
+
+    public PaymentEvent markAdvanced() {
+        return new PaymentEvent(position, kind, amount, voters, refundNonce, true, spend);
+    }
+
     public static PaymentEvent readFrom(ByteReader reader) {
         return new PaymentEvent(
                 Position.readFrom(reader),
@@ -89,6 +100,7 @@ public record PaymentEvent(
                 reader.readVarint(),
                 MemberSet.readFrom(reader),
                 reader.readOptional(ByteReader::readLong),
+                reader.readBoolean(),
                 Spend.readFrom(reader));
     }
 
@@ -98,6 +110,6 @@ public record PaymentEvent(
         if (refundNonce != null) {
             writer.writeLong(refundNonce);
         }
-        writer.write(spend);
+        writer.writeBoolean(isAdvanced).write(spend);
     }
 }
