@@ -8,8 +8,8 @@ clients follow the user documentation, and it judges only what they send and rec
     node system-tests/audit/payments.mjs --check RECORD_FILE
     node system-tests/audit/known-faults.mjs honest|variants|expiry|dishonest
 
-They need a built checkout, and `npm ci` in its `sdk/typescript`. `PaymentAuditTest` runs 30 s of load without copied wallets, because their split votes
-violate `only_overlap_waits` (finding 4). `KnownFaultsAuditTest` runs the `honest` suite.
+They need a built checkout, and `npm ci` in its `sdk/typescript`. `PaymentAuditTest` runs 30 s of load with three copied wallets, each of which starts with a forced split of 4 to 3 votes.
+No range may be left waiting. `KnownFaultsAuditTest` runs the `honest` suite.
 
 ## The promises
 
@@ -108,7 +108,7 @@ These further instances also pass now:
    overlaps settled coins, and the two operators outside each accepted quorum record it. Where the two spends overlap, only three operators are clear.
    The wallet said that a reversal would return those coins, but only the fallback time does. No money is lost. Fixed in `9dbfb0a`; the case, which uses the Java wallet, passes.
 3. **The documentation said that coins wait only if they are signed twice at once.** The taps of finding 2 were up to 3 s apart. Corrected in `3ea9851`.
-4. **A split strands the whole spend, not only its overlap. Not fixed.** In the last run, two copies of a wallet signed `[2151, 2423)` and `[2119, 2190)`.
+4. **A split strands the whole spend, not only its overlap. Fixed later by [releases](releases.md).** In the last run, two copies of a wallet signed `[2151, 2423)` and `[2119, 2190)`.
    The first was refused with `conflict`, but more than n-k operators had recorded it. They may sign nothing else for its coins, and the others cannot
    vote for it, so `[2190, 2423)` waits for the fallback time although it was signed once. The wallet shows it as `unsettled` and held by operators.
    The shopper's holdings were exact. `only_overlap_waits` reports this and was left as it is, so the audit fails in a run that has such a split. The remedy is

@@ -36,6 +36,10 @@ export function checkRecord(events) {
   for (const { spendId, status } of selectEvents(events, "repetition")) requireEqual("repetition_accepted", spendId, status, 200);
   for (const refund of refunds) requireEqual("refund_funded", refund.spendId, refund.answer, "refunded");
 
+  for (const { lockId, amount, releasedAmount, answers } of selectEvents(events, "split")) {
+    requireEqual("split_is_released", lockId, `${answers} ${releasedAmount}`, `conflict,conflict ${amount}`);
+  }
+
   const inputs = acceptedTaps.flatMap((tap) => tap.inputs ?? []);
   inputs.sort((first, second) => first.lockId.localeCompare(second.lockId) || first.offset - second.offset);
   for (const [index, input] of inputs.entries()) {
@@ -95,6 +99,7 @@ export function checkRecord(events) {
       const waitingRanges = isCopied ? balance.waitingRanges.map(({ range }) => range) : [];
       for (const range of waitingRanges) requireEqual("only_overlap_waits", JSON.stringify(range), isSignedTwice(taps, range), true);
       const waitingAmount = sumBy(waitingRanges, (range) => range.amount);
+      requireEqual("no_range_waits", owner, waitingAmount, 0);
       requireEqual("every_coin_shown", owner, balance.unsettled + balance.awaitingReclaim, waitingAmount);
       const shownAmount = balance.spendable + balance.account + waitingAmount;
       requireEqual("shopper_can_use_funds", `${owner} ${JSON.stringify(balance)}`, shownAmount, expectedAmount);
@@ -125,6 +130,8 @@ const CORRUPTIONS = {
     shopper.isCopied = true;
     shopper.balance.waitingRanges.push({ range: { lockId: "00", offset: 0, amount: 1 } });
   },
+  no_range_waits: (events) => CORRUPTIONS.only_overlap_waits(events),
+  split_is_released: (events) => events.push({ type: "split", lockId: "00", amount: 2, releasedAmount: 1, answers: "conflict,conflict" }),
   every_coin_shown: (events) => findEvent(events, "snapshot").shoppers[0].balance.unsettled++,
   shopper_can_use_funds: (events) => findEvent(events, "snapshot").shoppers[0].balance.spendable--,
 };

@@ -4,7 +4,8 @@
 import { appendFileSync, cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { printVerdict } from "./check-record.mjs";
-import { Cluster, checkoutDirectory, formatJson, generateHex, isReversalDone, runProcess, sleep, waitUntil } from "./cluster.mjs";
+import { Cluster, checkoutDirectory, formatJson, generateHex, isReversalDone, runProcess, sleep, sumBy, waitUntil } from "./cluster.mjs";
+import { requestVotes } from "./votes.mjs";
 
 const FUNDED_AMOUNT = 5_000_000;
 const REVERSAL_WINDOW_MILLIS = 5_000;
@@ -78,6 +79,27 @@ async function runHttpTap(wallet, merchant) {
   if (isAccepted) acceptedTaps.push({ merchant, request, spendId, owner, id: response.body.id, timeMillis: Date.now() });
   else if (crash === "after_answer" && drawInteger(2) === 0) deferredReversals.push(() => reverseTap(merchant, request, spendId));
   else startTask(sleep(crash === "after_answer" ? drawElement([0, 2000, 6000, 15_000]) : 0).then(() => reverseTap(merchant, request, spendId)));
+}
+
+/** Two copies of a wallet sign overlapping taps, and four operators vote for the larger one and three for the other. */
+async function forceSplit(devices, merchant) {
+  const requests = [await cluster.signTap(devices[0], merchant, 272), await cluster.signTap(devices[1], merchant, 71)];
+  const transport = new cluster.sdk.TlsTransport();
+  await Promise.all([[0, 1, 2, 3], [4, 5, 6]].map((operatorIndexes, index) => requestVotes(cluster, transport, requests[index], operatorIndexes)));
+  const taps = [];
+  for (const request of requests) {
+    const { body } = await cluster.callApiUntilFinal(merchant.terminalApiKey, "/v1/payments", request);
+    const fields = { amount: request.amount, isAccepted: body.status === "accepted", answer: body.error?.code };
+    taps.push(recordTap("http", merchant, cluster.decodePayment(request.payment), fields));
+  }
+  await Promise.all(requests.map((request, index) => reverseTap(merchant, request, taps[index].spendId)));
+  const [{ lockId, amount }] = taps[0].inputs;
+  let releasedAmount;
+  await waitUntil(async () => {
+    releasedAmount = sumBy(await cluster.ledger.getOwnerLocks(0, taps[0].owner), ({ spentAmount }) => spentAmount);
+    return releasedAmount >= amount;
+  }, 60_000);
+  recordEvent("split", { lockId, amount, releasedAmount, answers: taps.map(({ answer }) => answer).join() });
 }
 
 async function runTypeScriptTap(wallet, merchant, terminal) {
@@ -198,7 +220,7 @@ async function recordSnapshot(merchants, wallets, issuedAmount) {
   recordEvent("snapshot", { merchants: await Promise.all(merchants.map(readMerchant)), shoppers: await Promise.all(wallets.map(readShopper)) });
 }
 
-/** Each of `copiedWalletCount` wallets pays from two devices at once, which can split the votes. */
+/** Each of `copiedWalletCount` wallets starts with a forced split, and then pays from two devices at once. */
 async function runAudit(loadSeconds, copiedWalletCount) {
   logPhase(`starting the cluster in ${cluster.workDirectory}`);
   await cluster.start({ gateway_groups: 2, settings: { ledger: { reversal_window_millis: REVERSAL_WINDOW_MILLIS } } });
@@ -222,6 +244,9 @@ async function runAudit(loadSeconds, copiedWalletCount) {
   const apiKeyFile = cluster.createPath("api-key");
   writeFileSync(apiKeyFile, commandMerchant.terminalApiKey, { mode: 0o600 });
   const synchronizeQuietly = (wallet) => wallet.synchronize().catch((error) => (error.retryable ? undefined : Promise.reject(error)));
+
+  logPhase("forcing splits");
+  await Promise.all(walletCopies.map((copy, index) => forceSplit([wallets[index], copy], shops[0])));
 
   logPhase("load and faults");
   endMillis = Date.now() + 1000 * loadSeconds;

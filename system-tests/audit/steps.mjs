@@ -3,6 +3,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { Cluster, formatJson, formatPaymentId, generateHex, isReversalDone, waitUntil } from "./cluster.mjs";
+import { requestVotes } from "./votes.mjs";
 
 export const [suiteName, casePattern = ""] = process.argv.slice(2);
 export const cluster = new Cluster();
@@ -55,32 +56,7 @@ export async function signRange({ directory, publicKey: owner }, payee, offset, 
   return { payment: cluster.encodePayment({ signedSpend: { spend, signature }, locks: [{ lock, proof }] }), payment_id: formatPaymentId(spend.paymentId), amount };
 }
 
-/** Calls `vote` at operators of one node each, and returns the bundle of their votes. */
-export async function collectVotes(tap, operatorIndexes) {
-  const { list, optional, prefixed, struct, u8, varint } = codec;
-  const networkFile = JSON.parse(readFileSync(cluster.networkFile, "utf8"));
-  const payment = cluster.decodePayment(tap.payment);
-  const routingTable = struct({ version: varint, addresses: list(codec.string), routes: list(struct({ startKey: varint, addressIndex: varint })) });
-  const method = {
-    id: 100,
-    request: struct({ version: varint, entries: list(prefixed(1, struct({ payment: cluster.sdk.paymentCodec, hint: u8 }))) }),
-    response: struct({
-      refusals: list(struct({ index: varint, code: u8, spendId: optional(crypto.hashCodec) })),
-      signature: optional(crypto.signatureCodec),
-      table: optional(routingTable),
-    }),
-  };
-  const roots = [];
-  for (const index of operatorIndexes) {
-    const { key: operator, seed_endpoints: [seed] } = networkFile.operators[index];
-    const [organization, host, port] = seed.split(/[@:]/);
-    const caCertificate = networkFile.organizations.find(({ name }) => name === organization).ca_certificate;
-    const { signature, refusals } = await transport.call({ organization, host, port: Number(port), caCertificate }, method, { version: 0n, entries: [{ payment, hint: 0 }] }, 5000);
-    if (signature === undefined) throw new Error(`operator=${index} refused: ${formatJson(refusals)}`);
-    roots.push({ operator, signature, tree: { kind: "vote", spendIndex: 0 } });
-  }
-  return { spends: [payment.signedSpend], roots };
-}
+export const collectVotes = (tap, operatorIndexes) => requestVotes(cluster, transport, tap, operatorIndexes);
 
 export async function submitToLedger(endpoint, methodId, submission) {
   const { bytes, list, struct, u8, varint } = codec;

@@ -6,12 +6,11 @@ import org.junit.jupiter.api.Test;
 
 /** Checks what the clients of every kind send and receive while nodes fail. */
 class PaymentAuditTest extends AuditFixture {
-    /** No wallet is copied, because split votes violate {@code only_overlap_waits}. See journal/audit-of-payment-rules.md. */
     @Test
     void paymentsUnderFaultsViolateNoRule() throws Exception {
         int loadSeconds = 30;
-        int copiedWalletCount = 0;
+        int copiedWalletCount = 3;
 
-        assertThat(runScript("payments.mjs", loadSeconds, copiedWalletCount)).contains("PASS: 0 violations");
+        assertThat(runScript("payments.mjs", loadSeconds, copiedWalletCount)).contains(copiedWalletCount + " split\n", "PASS: 0 violations");
     }
 }
