@@ -80,6 +80,8 @@ final class SubmissionVerifier {
         @Nullable Outcome[] refusals = new Outcome[codes.length];
         MemberSet[] voters = new MemberSet[codes.length];
         Arrays.fill(voters, MemberSet.EMPTY);
+        // Compression pays only for the widest committees, which no earlier release supports.
+        boolean isCompressed = false;
         for (int index = 0; index < codes.length; index++) {
             Certificate certificate = certificates.get(index);
             RefusalCode code = codes[index];
@@ -88,14 +90,16 @@ final class SubmissionVerifier {
             } else if (code != null) {
                 refusals[index] = Outcome.fromRefusal(code);
             } else {
-                voters[index] = certificate.findVoters(Objects.requireNonNull(
-                        committeesById.get(certificate.spend().committeeId())));
+                Committee committee = Objects.requireNonNull(
+                        committeesById.get(certificate.spend().committeeId()));
+                voters[index] = certificate.findVoters(committee);
+                isCompressed |= !committee.fitsNarrowFormat();
             }
         }
         List<SignedSpend> spends =
                 certificates.stream().map(Certificate::signedSpend).toList();
         return new Verified(
-                new Command.SettleCertificates(bundle.encoded(), spends, voters, /* isFromAcquirer= */ false),
+                Command.SettleCertificates.create(bundle.encoded(), isCompressed, spends, voters),
                 refusals,
                 certificates);
     }

@@ -2,6 +2,7 @@ package org.signonce.ledger.state;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Certificate;
@@ -37,8 +38,8 @@ public sealed interface Command extends Encodable {
         int tag = reader.readByte();
         return switch (tag) {
             case Genesis.TAG -> Genesis.readFields(reader);
-            case SettleCertificates.TAG, SettleCertificates.ACQUIRER_TAG ->
-                SettleCertificates.readFields(reader, tag == SettleCertificates.ACQUIRER_TAG);
+            case SettleCertificates.TAG, SettleCertificates.ACQUIRER_TAG, SettleCertificates.COMPRESSED_TAG ->
+                SettleCertificates.readFields(reader, tag);
             case RunOperations.TAG -> RunOperations.readFields(reader);
             case RecordEvidence.TAG -> new RecordEvidence(Evidence.readFrom(reader));
             case ReleaseCoins.TAG -> new ReleaseCoins(CoinRelease.LIST_CODEC.read(reader));
@@ -122,39 +123,57 @@ public sealed interface Command extends Encodable {
      * @param isFromAcquirer whether an authenticated gateway submitted the bundle
      */
     record SettleCertificates(
-            byte[] encodedBundle, List<SignedSpend> spends, MemberSet[] voters, boolean isFromAcquirer)
+            byte[] encodedBundle,
+            byte @Nullable [] compressedBundle,
+            List<SignedSpend> spends,
+            MemberSet[] voters,
+            boolean isFromAcquirer)
             implements Command {
         private static final int TAG = 2;
         private static final int ACQUIRER_TAG = 10;
+        private static final int COMPRESSED_TAG = 30;
 
-        private static SettleCertificates readFields(ByteReader reader, boolean isFromAcquirer) {
-            byte[] encodedBundle = readPayload(reader);
+        /** Only a network under rules version 3 may log a command that {@code isCompressed}. */
+        public static SettleCertificates create(
+                byte[] encodedBundle, boolean isCompressed, List<SignedSpend> spends, MemberSet[] voters) {
+            byte[] compressedBundle = isCompressed ? BundleCompression.compressBundle(encodedBundle) : null;
+            return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, /* isFromAcquirer= */ false);
+        }
+
+        private static SettleCertificates readFields(ByteReader reader, int tag) {
+            byte[] compressedBundle = tag == COMPRESSED_TAG ? readPayload(reader) : null;
+            byte[] encodedBundle = compressedBundle == null
+                    ? readPayload(reader)
+                    : BundleCompression.decompressBundle(compressedBundle);
+            boolean isFromAcquirer = compressedBundle == null ? tag == ACQUIRER_TAG : reader.readBoolean();
             List<SignedSpend> spends =
                     CertificateBundle.readSpends(new ByteReader(reader.getNetworkId(), encodedBundle));
             MemberSet[] voters = new MemberSet[spends.size()];
             Arrays.setAll(voters, _ -> MemberSet.readFrom(reader));
-            return new SettleCertificates(encodedBundle, spends, voters, isFromAcquirer);
+            return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, isFromAcquirer);
         }
 
         public SettleCertificates markFromAcquirer() {
-            return new SettleCertificates(encodedBundle, spends, voters, true);
+            return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, true);
         }
 
         /** Returns the certificates of the bundle that an encoded {@code SettleCertificates} command holds. */
         public static List<Certificate> readCertificates(NetworkId networkId, byte[] encodedCommand) {
-            ByteReader reader = new ByteReader(networkId, encodedCommand);
-            int tag = reader.readByte();
-            if (tag != TAG && tag != ACQUIRER_TAG) {
-                throw new DecodeException("the command with tag=%d holds no certificates".formatted(tag));
+            if (!(CODEC.decode(networkId, encodedCommand) instanceof SettleCertificates command)) {
+                throw new DecodeException("the command with tag=%d holds no certificates".formatted(encodedCommand[0]));
             }
             return CertificateBundle.CODEC
-                    .decode(networkId, readPayload(reader))
+                    .decode(networkId, command.encodedBundle)
                     .certificates();
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(isFromAcquirer ? ACQUIRER_TAG : TAG).writeBytes(encodedBundle);
+            if (compressedBundle == null) {
+                writer.writeByte(isFromAcquirer ? ACQUIRER_TAG : TAG).writeBytes(encodedBundle);
+            } else {
+                writer.writeByte(COMPRESSED_TAG).writeBytes(compressedBundle).writeBoolean(isFromAcquirer);
+            }
             for (MemberSet members : voters) {
                 writer.write(members);
             }
