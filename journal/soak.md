@@ -59,3 +59,11 @@ objects. That suggests queued payments and reversals, but no later sample confir
 
 The ledger's `double[]` grew by 6 MiB in run 1 and not at all in run 2; `KeyTableCache` holds up to 18 MB. Its `long[]` grew by 2 to 4 MiB
 in the longer runs. The guess is the index entries since the last snapshot, which was not verified.
+
+## Samples without a pause
+
+The class histograms above needed a full collection. A sample is now the sum of the live bytes that G1 logs for each region after a concurrent marking.
+It takes two cycles, because one counts everything that its first pause promotes as live. The histograms are gone; take one with `jcmd` when a ratio is too high.
+
+A rehearsal of 240 s at 2,500/s, with three operators and one watchtower, failed no tap in the 30 s from the first sample on. Its ratios say little: 1.16 for the
+gateways, whose payment ID table was not yet full, 1.11 for the ledger, and 4.4 for the watchtower, which was killed just before its first sample.

@@ -60,6 +60,39 @@ Real processes did not confirm that. These runs had 3,000/s, one node per operat
 The reversals may have settled in the measured interval, or the bundles may have been smaller than intended; neither was isolated. A tag for "the same tree
 as the previous root" would, by calculation, more than halve a vote's bytes. It was not built, because it changes a released format.
 
+### Compressed bundles
+
+The ledger now compresses a bundle in its own log, with zlib at its fastest level, on the thread that verifies it. No wire format changes.
+It does so only for committees of more than 31, which no earlier release supports, so that it needs no rules version. Per transfer at 36-of-60,
+for the bundles of `BundleCompressionTest`, on a busy machine:
+
+| Certificates in a bundle | Bytes | Compressed | µs |
+|---|---|---|---|
+| 15 | 687 | 401 | 12 |
+| 50 | 461 | 230 | 2.0 |
+| 75 | 421 | 205 | 2.5 |
+
+With the other 320 bytes, that is by calculation 1.0 to 1.3 times the disk of 3-of-5. The run on separate machines was not repeated.
+
+## Twelve operators down, and a lost site
+
+The guess was that rounds keep waiting for dead operators. `WideOutageTest` refutes it: with separate terminals and three sites, no tap fails when twelve of
+thirty fail at once. But no spare is left, so each stall of a remaining operator is a stall of the network. One of 400 ms failed 15 to 25% of that second's
+attempts. That fits the [real run](committee-trade-off.md#faults), whose failures came 39 s after the fault, and no selection of operators can prevent it.
+
+The selection still had two faults. The surplus member was always a dead one, and a silent one kept each round in the gateway's heap for 2 s. And a hedge
+gave a silent operator a sample far below its estimate, which improved its rank. Both are fixed; their effect on a real run was not measured.
+
+Success in each second after one site's gateways and operators go silent, at 300/s, with a third of the terminals in that site:
+
+| Gateways in each site | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.955 | 0.997 | 0.997 | 0.997 | 0.993 | 1 | 1 | 1 | 1 |
+| 2 | 0.789 | 0.923 | 0.975 | 0.987 | 0.987 | 1 | 1 | 1 | 1 |
+| 3 | 0.655 | 0.630 | 0.645 | 0.622 | 0.698 | 0.902 | 0.962 | 0.961 | 0.997 |
+
+So terminals do move. The simulation has no CPU cost for their handshakes.
+
 ## Leaving a committee
 
 | Option | Why not |

@@ -1,0 +1,30 @@
+# Tests that failed at random
+
+## A ledger that refused connections
+
+`ClientFaultTest` once failed because a ledger primary refused connections until the client gave up. The output had no node's log.
+
+The guesses were a port lost during a restart, a jar replaced under a running JVM, and a thread race in the ledger's recovery. Reading found none of them.
+Repeating the test did: in two of five runs the ledger halted with a `ClassCastException`. The fault wrapper passes on a delayed response as bytes, and the
+privacy filter of `get_lock` expects the object. Only some runs make that query, and only wrapped nodes were affected.
+
+The wrapper now passes a filtered response as an object, and registering such a method with other codecs fails at once. A failed system test or
+benchmark reports the exit status and the end of the log of each node that ended by itself.
+
+## A simulation that did not repeat
+
+Two runs of `FlowControlTest` with one seed differed, and its limits had been loosened for that. The guess was the iteration order of a hash table.
+Comparing the two traces event by event showed a vote request with different bytes.
+
+A request carries signature hints if the vector code verified its batch, and that code is used only once the JVM has compiled it. So the size of a message, and
+with it the simulated CPU time, depended on real time.
+
+| Option | Result |
+|---|---|
+| Wait for the compiler before a simulation | Runs would still differ between processors |
+| Compute hints without the vector code | A second implementation, only for tests |
+| No hints in a process that simulates | Chosen. `SignatureRuleTest` covers hints, and the test has its strict limits again |
+
+## A shared build directory
+
+Two system tests ran `npm ci` in the checkout's SDK, from parallel JVMs. Each test that runs the SDK now builds its own copy.
