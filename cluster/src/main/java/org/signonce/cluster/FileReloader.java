@@ -1,9 +1,11 @@
 package org.signonce.cluster;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.storage.IoQueue;
@@ -22,20 +24,40 @@ public final class FileReloader {
     }
 
     public static <T> void watchFile(Environment environment, IoQueue queue, Supplier<T> reader, Consumer<T> listener) {
+        scheduleReload(environment, queue, new Reader<>(reader), listener);
+    }
+
+    private static <T> void scheduleReload(
+            Environment environment, IoQueue queue, Reader<T> reader, Consumer<T> listener) {
         environment.schedule(
                 RELOAD_INTERVAL,
-                () -> queue.submit(() -> tryRead(reader), content -> {
+                () -> queue.submit(reader::tryRead, content -> {
                     content.ifPresent(listener);
-                    watchFile(environment, queue, reader, listener);
+                    scheduleReload(environment, queue, reader, listener);
                 }));
     }
 
-    private static <T> Optional<T> tryRead(Supplier<T> reader) {
-        try {
-            return Optional.of(reader.get());
-        } catch (ConfigException exception) {
-            LOG.warn("Keeping the previous content: {}", exception.getMessage());
-            return Optional.empty();
+    /** Logs a failure once until it changes. */
+    private static final class Reader<T> {
+        private final Supplier<T> source;
+        private @Nullable String lastFailure;
+
+        Reader(Supplier<T> source) {
+            this.source = source;
+        }
+
+        Optional<T> tryRead() {
+            try {
+                T content = source.get();
+                lastFailure = null;
+                return Optional.of(content);
+            } catch (ConfigException exception) {
+                if (!Objects.equals(exception.getMessage(), lastFailure)) {
+                    lastFailure = exception.getMessage();
+                    LOG.warn("Keeping the previous content: {}", lastFailure);
+                }
+                return Optional.empty();
+            }
         }
     }
 }

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.signonce.cluster.HostList.Host;
 import org.signonce.protocol.Arguments;
+import org.signonce.runtime.rpc.Endpoint;
 
 /** Names the nodes of a topology and assigns their addresses. */
 public final class NodeLayout {
@@ -90,6 +92,21 @@ public final class NodeLayout {
         }
         return createGuarantor(
                 operatorName, last.group(), index, host, findFreePort(deployment.nodes(), host, firstPort));
+    }
+
+    /** Returns the entry of an operator's existing node that {@code deployment} lacks. */
+    public static NodeSpec describeExistingNode(Deployment deployment, String name, Endpoint endpoint) {
+        String operatorName = endpoint.organization();
+        if (!name.matches(Pattern.quote(operatorName) + "-(0|[1-9][0-9]{0,8})")) {
+            throw new IllegalArgumentException(
+                    "NODE must have the form %s-INDEX, got '%s'".formatted(operatorName, name));
+        }
+        return createGuarantor(
+                operatorName,
+                deployment.listOperatorNodes(operatorName).getFirst().group(),
+                Integer.parseInt(name.substring(operatorName.length() + 1)),
+                HostList.requireHost(endpoint.host()),
+                endpoint.port());
     }
 
     private static NodeSpec createGuarantor(String operatorName, int group, int index, String host, int port) {

@@ -268,7 +268,8 @@ class BondCommandTest {
     private static void assertRefused(String expectedCode, String expectedMessage, Object... arguments) {
         CommandResult result = CLUSTER.runCommand(append(arguments, "--output", "json"));
         assertThat(result.exitCode()).as(result.toString()).isEqualTo(ExitCode.REFUSED);
-        JsonNode error = Json.parse("stderr", result.stderr(), JsonNode.class).get("error");
+        JsonNode error = Json.parse("stderr", result.stderr().lines().toList().getLast(), JsonNode.class)
+                .get("error");
         assertThat(error.get("code").asText()).isEqualTo(expectedCode);
         assertThat(error.get("message").asText()).contains(expectedMessage);
     }

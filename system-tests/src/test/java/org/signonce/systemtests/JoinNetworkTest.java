@@ -49,6 +49,7 @@ class JoinNetworkTest {
         Wallet oldWallet = CLUSTER.createFundedWallet(1_000);
         JoinedOperator acme = JoinedOperator.generateFiles(CLUSTER, "acme");
         acme.startNodes();
+        replaceAuthorityBeforeRegistration(acme);
         Path operatorDirectory = acme.directory();
         Path publicFile = operatorDirectory.resolve("operator.json");
         assertThat(publicFile).content().doesNotContain("PRIVATE KEY");
@@ -64,6 +65,9 @@ class JoinNetworkTest {
         assertThat(readsSpendFeed.call()).isFalse();
         CLUSTER.runCommand("operator", "register", publicFile).requireSuccess();
         waitUntil("the ledger recognizes the operator's certificate", readsSpendFeed);
+        acme.runCommand("certificate", "reset-ca", "--discard-current-ca").requireSuccess();
+        CLUSTER.runCommand("operator", "announce", operatorDirectory.resolve("announcement.txt"))
+                .requireSuccess();
         assertThat(CLUSTER.runCommand(registerCommittee).stderr()).contains("acme has 0");
         acme.postBond();
         CLUSTER.runCommand(registerCommittee).requireSuccess();
@@ -72,6 +76,15 @@ class JoinNetworkTest {
         assertThat(CLUSTER.runCommand("committee", "list").stdout())
                 .containsPattern("0 +1-of-1 +retired")
                 .containsPattern("1 +2-of-2 +active");
+        waitUntil(
+                "every node presents a certificate of the new CA",
+                () ->
+                        acme
+                                .runCommand("certificate", "list", "--output=json")
+                                .parseStdout()
+                                .findValuesAsText("state")
+                                .stream()
+                                .allMatch("current"::equals));
         PublicKey merchant = CLUSTER.createMerchant().getPublicKey();
         Terminal terminal = CLUSTER.openTerminal(merchant);
         Payment newPayment = payUntilAccepted(CLUSTER.createFundedWallet(1_000), terminal);
@@ -106,6 +119,14 @@ class JoinNetworkTest {
                             .outcome())
                     .isEqualTo(Outcome.ALREADY_REGISTERED);
         }
+    }
+
+    /** The nodes then hold announcements that the ledger lacks. */
+    private static void replaceAuthorityBeforeRegistration(JoinedOperator operator) {
+        assertThat(operator.runCommand("certificate", "replace-ca")
+                        .requireSuccess()
+                        .stderr())
+                .contains("not registered yet");
     }
 
     /** Returns a call that tells whether the ledger serves the feed to {@code operator}. All calls share one client. */

@@ -7,6 +7,7 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.admin.KeyBackup;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.cluster.node.CertificateService;
 import org.signonce.protocol.access.AccessMethods;
@@ -58,10 +60,19 @@ class OperatorLifeCycleTest {
 
         renewCertificates();
         replaceAuthority();
+        JoinedOperator restored = restoreBackup();
         replaceMachines();
         load.waitForMorePayments(10);
         load.close();
         assertThat(load.listFailures()).isEmpty();
+
+        assertThat(restored.runCommand("certificate", "replace-ca").stderr()).contains("lacks the nodes at");
+        for (NodeSpec node : Deployment.load(acme.directory()).nodes()) {
+            restored.runCommand(
+                            "node", "recover", node.name(), node.toEndpoint().toAddress())
+                    .requireSuccess();
+        }
+        restored.runCommand("node", "remove", "acme-1").requireSuccess();
 
         // Both a new wallet and the gateways have the network file and the registration from before the changes.
         LocalCluster cluster = CLUSTER.getCluster();
@@ -150,7 +161,6 @@ class OperatorLifeCycleTest {
                 .contains("by acme-4, acme-5, acme-6, acme-7");
 
         assertThat(callInternalMethod(node)).asString().contains("UNAUTHENTICATED");
-        acme.runCommand("node", "remove", "acme-1").requireSuccess();
     }
 
     /** All nodes are down meanwhile, so they must start together and learn the new CA from the ledger. */
@@ -168,6 +178,14 @@ class OperatorLifeCycleTest {
         assertThat(listCertificates().findValuesAsText("state")).hasSize(4).containsOnly("current");
         acme.runCommand("certificate", "revoke", "acme-4").requireSuccess();
         assertThat(acme.runCommand("certificate", "revoke", "acme-5").stderr()).contains("only 2 other nodes run");
+    }
+
+    private JoinedOperator restoreBackup() throws IOException {
+        Path backup = CLUSTER.createDirectory("backup").resolve("acme.backup");
+        char[] passphrase = "passphrase".toCharArray();
+        KeyBackup.writeBackup(Deployment.load(acme.directory()), backup, passphrase);
+        KeyBackup.restoreBackup(backup, backup.resolveSibling("acme"), passphrase);
+        return new JoinedOperator(CLUSTER, "acme", backup.resolveSibling("acme"));
     }
 
     private JsonNode listCertificates() {

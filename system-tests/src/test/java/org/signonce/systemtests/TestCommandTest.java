@@ -20,7 +20,7 @@ class TestCommandTest {
     @BeforeEach
     void createPath() throws Exception {
         runProcess(pathDirectory, "bash", "-c", "ln -s $(type -P bash dirname readlink grep locale sort) .");
-        for (String name : List.of("mvn", "apt-get", "git", "curl", "jq", "npm")) {
+        for (String name : List.of("mvn", "apt-get", "git", "curl", "jq", "npm", "promtool")) {
             writeStub(name, "echo \"ran " + name + " $*\"");
         }
         writeStub("node", "echo v22.1.0");

@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.RetryRecord;
 import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.admin.OperatorAdmin;
 import org.signonce.cluster.admin.OperatorAnnouncer;
+import org.signonce.cluster.deploy.DeploymentGenerator;
 import org.signonce.guarantor.control.admin.OperatorStatus;
+import org.signonce.runtime.rpc.Endpoint;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -114,5 +117,21 @@ public final class NodeCommand {
                     "Removed %s and revoked its certificate. Erase its disk, which holds the voting key."
                             .formatted(name));
         }
+    }
+
+    @Command(
+            name = "recover",
+            description = "Record an existing node in a cluster directory that was restored from an older backup.")
+    void recoverNode(
+            @Mixin OperatorOptions options,
+            @Parameters(index = "0", paramLabel = "NODE", description = "The name in its node.json.") String name,
+            @Parameters(index = "1", paramLabel = "HOST:PORT", description = "The address in its node.json.")
+                    String address)
+            throws IOException {
+        Deployment deployment = options.loadDeployment();
+        NodeSpec node = NodeLayout.describeExistingNode(
+                deployment, name, Endpoint.of(options.getOperatorName(deployment), address));
+        new DeploymentGenerator(deployment, /* exposesMetrics= */ false).addNode(node);
+        options.output.printResult(Map.of("node", node), "Recorded %s in %s".formatted(name, deployment.directory()));
     }
 }

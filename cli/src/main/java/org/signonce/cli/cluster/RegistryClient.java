@@ -20,12 +20,16 @@ import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.rpc.CallResult;
 
 /** One command's blocking access to the ledger's operators, committees, bonds and policy. */
 final class RegistryClient implements AutoCloseable {
+    private static final Duration NOTICE_DELAY = Duration.ofSeconds(5);
     private static final Duration CONFIRMATION_SLACK = Duration.ofMinutes(2);
 
     /** The partition that decides registrations, so that a query sees what the next operation will. */
@@ -179,6 +183,18 @@ final class RegistryClient implements AutoCloseable {
     }
 
     private <T> T call(Consumer<Consumer<CallResult<T>>> starter) {
-        return environment.await(starter).getOrThrow();
+        CallResult<T> result = environment.await(callback -> {
+            Cancellable notice = environment.schedule(
+                    NOTICE_DELAY, () -> progress.accept("The ledger does not answer yet; trying for about 30 s"));
+            starter.accept(answer -> {
+                notice.cancel();
+                callback.accept(answer);
+            });
+        });
+        if (result instanceof CallResult.Failure<T>(ErrorCode code, String message) && code.isRetryable()) {
+            throw new CallFailedException(
+                    code, message + ". Check that the ledger runs and that this machine reaches it");
+        }
+        return result.getOrThrow();
     }
 }

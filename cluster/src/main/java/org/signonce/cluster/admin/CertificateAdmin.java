@@ -83,6 +83,7 @@ public final class CertificateAdmin {
     /** Has the network trust both CAs, moves every node to the new one, and then withdraws the old one. */
     public void replaceAuthority(Duration lifetime) throws IOException, InterruptedException {
         OperatorAnnouncer operator = requireOperator();
+        operator.requireCurrentDirectory();
         if (keys.findNextAuthority().isEmpty()) {
             requireReachableNodes();
         }
@@ -127,7 +128,7 @@ public final class CertificateAdmin {
             var admin = new CertificateAdmin(session);
             admin.listUnrevokedNodes()
                     .forEach(node -> authority.issue(node.name(), node.host()).write(deployment.getTlsFile(node)));
-            return admin.requireOperator().signAnnouncement();
+            return admin.requireOperator().signResetAnnouncement();
         }
     }
 

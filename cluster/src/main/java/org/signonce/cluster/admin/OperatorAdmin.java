@@ -90,8 +90,9 @@ public final class OperatorAdmin implements AutoCloseable {
             if (status != null) {
                 reportOperations(status);
             } else {
-                session.reportProgress("Waiting up to %d s for a leader of %s; check that its nodes are running"
-                        .formatted(timeout.toSeconds(), organization));
+                session.reportProgress(
+                        "Waiting up to %d s for a leader of %s; check that its nodes are running, and see 'signonce certificate list'"
+                                .formatted(timeout.toSeconds(), organization));
             }
             Thread.sleep(POLL_INTERVAL);
         }

@@ -13,10 +13,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.deploy.OperatorGenerator;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.OperatorAnnouncement;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.RoutingTable;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
@@ -29,16 +32,20 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.tls.Pem;
 
 /** Publishes the addresses and CAs in an operator's cluster directory, and its revocations. Methods block. */
 public final class OperatorAnnouncer {
     /** A node polls the ledger every 2 s, and at least every second poll reaches a primary. */
     private static final Duration PROPAGATION_DELAY = Duration.ofSeconds(5);
 
+    private static final long RESET_SERIAL_STEP = 1_000_000;
+
     private final AdminSession session;
     private final SigningKey votingKey;
     private final Set<String> revokedNames = new TreeSet<>();
     private long serial;
+    private @Nullable OperatorRecord announced;
 
     /** Continues from the newest announcement that the ledger or the operator's nodes have. */
     public OperatorAnnouncer(AdminSession session) {
@@ -60,6 +67,7 @@ public final class OperatorAnnouncer {
                 .max(Comparator.comparingLong(OperatorAnnouncement::serial))
                 .ifPresent(newest -> {
                     serial = newest.serial();
+                    announced = newest.operator();
                     revokedNames.addAll(newest.revokedNames());
                 });
     }
@@ -82,7 +90,9 @@ public final class OperatorAnnouncer {
 
     /** Returns once every ledger primary has stored a new announcement, and every reachable node and gateway uses it. */
     public OperatorAnnouncement publishAnnouncement() throws InterruptedException {
+        requireCurrentDirectory();
         OperatorAnnouncement announcement = signAnnouncement();
+        announced = announcement.operator();
         session.reportProgress("Announcing the addresses and certificates of %s; that takes about %d s"
                 .formatted(session.organization, PROPAGATION_DELAY.toSeconds()));
         // The operator's nodes come first, so that a revocation protects them even while the ledger is down.
@@ -102,7 +112,13 @@ public final class OperatorAnnouncer {
         return announcement;
     }
 
-    OperatorAnnouncement signAnnouncement() {
+    /** The operator's nodes do not answer a new CA, and may hold announcements that the ledger never stored. */
+    OperatorAnnouncement signResetAnnouncement() {
+        serial += RESET_SERIAL_STEP;
+        return signAnnouncement();
+    }
+
+    private OperatorAnnouncement signAnnouncement() {
         List<String> addresses = listOwnNodes().stream()
                 .map(Endpoint::toAddress)
                 .limit(OperatorRecord.MAX_SEEDS)
@@ -111,6 +127,34 @@ public final class OperatorAnnouncer {
                 votingKey.getPublicKey(), session.organization, session.keys.readCaCertificates(), addresses);
         return OperatorAnnouncement.sign(
                 session.directory.parameters().networkId(), ++serial, operator, List.copyOf(revokedNames), votingKey);
+    }
+
+    /** A directory from an old backup would withdraw the newer CA, or omit the newer nodes. */
+    void requireCurrentDirectory() {
+        if (announced != null
+                && !Pem.parseCertificates(session.keys.readCaCertificates())
+                        .contains(
+                                Pem.parseCertificates(announced.caCertificate()).getLast())) {
+            throw new CallFailedException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "%s lacks the newest CA; use a newer backup, or run 'signonce certificate reset-ca'"
+                            .formatted(session.deployment.directory()));
+        }
+        Set<String> unknownAddresses = new TreeSet<>(announced == null ? List.of() : announced.seedAddresses());
+        session.callNodes(listOwnNodes(), GuarantorMethods.GET_ROUTING_TABLE, Empty.INSTANCE).values().stream()
+                .filter(CallResult.Success.class::isInstance)
+                .map(CallResult::getOrThrow)
+                .max(Comparator.comparingLong(RoutingTable::version))
+                .ifPresent(table -> unknownAddresses.addAll(table.addresses()));
+        session.deployment
+                .nodes()
+                .forEach(node -> unknownAddresses.remove(node.toEndpoint().toAddress()));
+        if (!unknownAddresses.isEmpty()) {
+            throw new CallFailedException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "%s lacks the nodes at %s; use a newer backup, or run 'signonce node recover NAME HOST:PORT' for each"
+                            .formatted(session.deployment.directory(), unknownAddresses));
+        }
     }
 
     private boolean isUnregistered() {

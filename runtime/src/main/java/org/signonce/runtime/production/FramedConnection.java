@@ -10,6 +10,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.Objects;
 import javax.net.ssl.SSLSession;
 
 /** One TLS connection that carries frames. Writes made in one event loop iteration share one flush. */
@@ -97,7 +98,9 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter implements 
                 handleHandshake(
                         context.pipeline().get(SslHandler.class).engine().getSession());
             } else {
-                closeConnection("TLS handshake failed: " + handshake.cause());
+                // OpenSSL's own message is the same for every rejected certificate.
+                Throwable cause = Objects.requireNonNullElse(handshake.cause().getCause(), handshake.cause());
+                closeConnection("TLS handshake failed: " + cause);
             }
         }
     }
