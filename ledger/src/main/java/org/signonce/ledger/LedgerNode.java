@@ -16,6 +16,7 @@ import org.signonce.ledger.replica.SnapshotFollower;
 import org.signonce.ledger.service.BatchCoordinator;
 import org.signonce.ledger.service.BatchParticipant;
 import org.signonce.ledger.service.ConflictService;
+import org.signonce.ledger.service.LockAdvancer;
 import org.signonce.ledger.service.Partition;
 import org.signonce.ledger.service.PartitionFacts;
 import org.signonce.ledger.service.QueryService;
@@ -143,6 +144,8 @@ public final class LedgerNode implements Node {
         queries.register();
         new SpendFeedService(environment, started).register();
         new ConflictService(environment, started).register();
+        LockAdvancer advancer = new LockAdvancer(environment, started);
+        advancer.register();
         NetworkParameters parameters = routing.directory().parameters();
         var windows = new Command.SetWindows(
                 config.resolveReversalWindowMillis(parameters), Math.multiplyExact(2, parameters.acceptMarginMillis()));
@@ -153,6 +156,7 @@ public final class LedgerNode implements Node {
         started.recover(() -> {
             facts.start(environment, started);
             queries.startIndexing();
+            advancer.sendAdvances();
             if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {
                 new BatchCoordinator(environment, started)
                         .start(

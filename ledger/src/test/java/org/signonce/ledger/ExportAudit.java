@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.ExportPage;
@@ -35,8 +37,10 @@ final class ExportAudit {
 
     final Map<Hash, Decision> certificateDecisions = new HashMap<>();
     final Map<PublicKey, Long> balances = new HashMap<>();
+    final Map<PublicKey, Long> returnBalances = new HashMap<>();
 
     private final SimulatedLedger ledger;
+    private final Set<Hash> createdLockIds = new HashSet<>();
     private final NetworkId networkId;
     private final Map<Hash, Long> unspentByLock = new HashMap<>();
     private final Map<Hash, IntervalSet> spentByLock = new HashMap<>();
@@ -101,7 +105,8 @@ final class ExportAudit {
         }
         assertThat(sumTotals(batch, Totals::issued)).isEqualTo(issuedTotal);
         assertThat(sumTotals(batch, Totals::bonds)).isEqualTo(bondTotal);
-        assertThat(sumTotals(batch, Totals::accounts)).isEqualTo(sumNonNegative(balances));
+        assertThat(sumTotals(batch, Totals::accounts))
+                .isEqualTo(sumNonNegative(balances) + sumNonNegative(returnBalances));
         assertThat(sumTotals(batch, Totals::locks)).isEqualTo(sumNonNegative(unspentByLock));
         assertThat(sumTotals(batch, Totals::netSent)).isZero();
         return batch.header().header().computeHash(networkId);
@@ -144,10 +149,25 @@ final class ExportAudit {
             case 13 -> applyPartialPayment(entry);
             case 24 -> applyRelease(entry);
             case 32, 40 -> balances.merge(PublicKey.readFrom(entry), entry.readVarint(), Long::sum);
-            case 33 -> {
+            case 17 -> {
+                entry.skip(Hash.BYTES);
+                entry.readVarint();
+                returnBalances.merge(Payee.readFrom(entry).key(), -entry.readVarint(), Long::sum);
+            }
+            case 16 ->
+                assertThat(returnBalances.put(PublicKey.readFrom(entry), 0L)).isNull();
+            case 18 -> {
+                entry.skip(Hash.BYTES + PublicKey.BYTES);
+                returnBalances.merge(PublicKey.readFrom(entry), entry.readVarint(), Long::sum);
+            }
+            case 51 -> applyMovement(8, entry);
+            case 33, 50 -> {
                 Lock lock = Lock.readFrom(entry);
                 lockIds.add(lock.computeId(networkId));
-                assertThat(unspentByLock.put(lockIds.getLast(), lock.amount())).isNull();
+                assertThat(createdLockIds.add(lockIds.getLast())).isTrue();
+                assertThat(tag == 50 || !unspentByLock.containsKey(lockIds.getLast()))
+                        .isTrue();
+                unspentByLock.merge(lockIds.getLast(), lock.amount(), Long::sum);
             }
             case 34, 41 -> {
                 entry.skip(tag == 34 ? PublicKey.BYTES : 2 * PublicKey.BYTES);
@@ -188,6 +208,9 @@ final class ExportAudit {
         assertThat(certificateDecisions.put(spend.id(), new Decision(outcome, height)))
                 .isNull();
         spendsById.put(spend.id(), spend);
+        if (outcome == Outcome.RETURNED) {
+            returnBalances.computeIfPresent(spend.owner(), (_, balance) -> balance + spend.amount());
+        }
         if (outcome == Outcome.CLAIMED || outcome == Outcome.CLAIM_VOIDED) {
             assertThat(spend.inputs()).anyMatch(this::overlapsSpentCoins);
         } else {

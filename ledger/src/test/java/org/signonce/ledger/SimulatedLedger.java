@@ -38,6 +38,8 @@ import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
@@ -403,6 +405,19 @@ final class SimulatedLedger {
     LockStatus getLock(Lock lock) {
         return call(
                 callback -> client.getLock(lock.committeeId(), lock.owner(), lock.computeId(keys.networkId), callback));
+    }
+
+    Funds getFunds(SigningKey ownerKey) {
+        return call(
+                callback -> client.watchFunds(new FundsQuery(0, ownerKey.getPublicKey(), List.of(), 0, 0), callback));
+    }
+
+    /** Returns a new key whose locks are in {@code partition}. */
+    SigningKey createOwnerKey(int partition) {
+        return Stream.generate(keys::createKey)
+                .filter(key -> client.getRouting().getLockPartition(0, key.getPublicKey()) == partition)
+                .findFirst()
+                .orElseThrow();
     }
 
     SpendStatus getSpendStatus(Spend spend) {

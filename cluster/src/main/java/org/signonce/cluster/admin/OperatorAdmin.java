@@ -35,8 +35,8 @@ import org.signonce.runtime.rpc.Endpoint;
 public final class OperatorAdmin implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-    /** Partitions seal independently, so another one may be a batch ahead of the one that answered. */
-    private static final long REOPEN_HEIGHT_MARGIN = 2;
+    /** Another partition may have closed one more batch than the one that answered, and proves the certified locks of its open batch. */
+    private static final long REOPEN_HEIGHT_MARGIN = 3;
 
     private final String organization;
     private final NetworkDirectory directory;

@@ -1,6 +1,7 @@
 package org.signonce.ledger.service;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -47,7 +48,7 @@ public final class Partition {
     private final HistoryLoader commandLoader;
     private HistoryFile history;
     private PartitionState state;
-    private Runnable changeListener = () -> {};
+    private final List<Consumer<PartitionState.Result>> changeListeners = new ArrayList<>();
     private boolean isServing;
     private @Nullable String lastLoadError;
 
@@ -128,8 +129,8 @@ public final class Partition {
         return setup.routing().directory().parameters();
     }
 
-    void setChangeListener(Runnable listener) {
-        changeListener = listener;
+    void addChangeListener(Consumer<PartitionState.Result> listener) {
+        changeListeners.add(listener);
     }
 
     /** Fails the request and returns false unless the state is current. */
@@ -180,7 +181,7 @@ public final class Partition {
             if (command instanceof Command.CloseBatch) {
                 maybeSaveSnapshot(log.getTail(), log::awaitCommitted);
             }
-            changeListener.run();
+            changeListeners.forEach(listener -> listener.accept(result));
         }
         return result.decisions();
     }

@@ -98,7 +98,8 @@ public final class QueryService {
     }
 
     public void register() {
-        partition.setChangeListener(() -> {
+        new FundsWatches(environment, partition, scheduler, loader).register();
+        partition.addChangeListener(_ -> {
             statusPolls.wakeSatisfied();
             evidencePolls.wakeSatisfied();
             doubleVotePolls.wakeSatisfied();
@@ -127,7 +128,11 @@ public final class QueryService {
         serve(LedgerMethods.GET_BATCH, this::getBatch);
         serve(
                 LedgerMethods.GET_LOCK,
-                lockId -> succeedIfFound(partition.getView().findLock(lockId), "lock_id=" + lockId));
+                lockId -> succeedIfFound(partition.getView().getLocks().findLock(lockId), "lock_id=" + lockId));
+        serve(
+                LedgerMethods.PROVE_LOCKS,
+                lockIds ->
+                        new CallResult.Success<>(partition.getView().getLocks().proveLocks(lockIds)));
         serve(LedgerMethods.GET_LOCK_IDS, this::getLockIds);
         serve(LedgerMethods.GET_OWNER_LOCKS, this::getOwnerLocks);
         serve(LedgerMethods.GET_SPEND_STATUSES, spends -> querySpends(spends, PartitionView::getSpendStatus));
@@ -141,7 +146,9 @@ public final class QueryService {
                                 statuses,
                                 partition.getSetup().ledgerKey())));
         serve(LedgerMethods.GET_SPENT_RANGES, locks -> queryLocks(locks, PartitionView::getSpentRanges));
-        serve(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, locks -> queryLocks(locks, PartitionView::getClosedLockNumbers));
+        serve(
+                LedgerMethods.GET_CLOSED_LOCK_NUMBERS,
+                locks -> queryLocks(locks, (view, lock) -> view.getLocks().getClosedLockNumbers(lock)));
         serve(
                 LedgerMethods.GET_REGISTRY,
                 _ -> new CallResult.Success<>(
@@ -245,7 +252,7 @@ public final class QueryService {
     private CallResult<OwnerLocksPage> getOwnerLocks(OwnerLocksRequest request) {
         return answerIfLocal(
                 IntStream.of(getRouting().getLockPartition(request.committeeId(), request.owner())),
-                () -> partition.getView().getOwnerLocks(request));
+                () -> partition.getView().getLocks().getOwnerLocks(request));
     }
 
     private <R> CallResult<List<R>> querySpends(List<Spend> spends, BiFunction<PartitionView, Spend, R> query) {

@@ -102,6 +102,12 @@ final class Accounts {
         return new Decision(Outcome.APPLIED, releaseHeight);
     }
 
+    void debitReserve(Credit.RefundDebit debit) {
+        int row = findRow(debit.request().payer());
+        reserves.add(row, debit.getValue(), debit.releaseHeight());
+        addToBalance(row, debit.getValue());
+    }
+
     void payFundedRefund(Credit.FundedRefund refund) {
         Credit.RefundRequest request = refund.request();
         reserves.add(findRow(request.payer()), -request.amount(), refund.releaseHeight());

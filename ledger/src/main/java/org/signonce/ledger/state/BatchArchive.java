@@ -10,13 +10,11 @@ import org.signonce.ledger.store.HistorySource;
 import org.signonce.ledger.store.LruCache;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.BatchHeader;
-import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.LockProof;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.api.ledger.LockIdPage;
-import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.codec.ByteReader;
@@ -72,14 +70,13 @@ public final class BatchArchive {
             MerkleTree partitionTree,
             long blockListPointer) {}
 
-    private record Subtree(List<LockLeaf> leaves, MerkleTree tree) {}
-
     private final NetworkParameters parameters;
     private final int partition;
     private final SigningKey ledgerKey;
     private final HistoryFile history;
     private final LruCache<Batch> batches = new LruCache<>(CACHED_BATCH_COUNT);
-    private final LruCache<Subtree> subtrees = new LruCache<>(CACHED_PAGE_COUNT);
+    private final LruCache<List<LockLeaf>> leafLists = new LruCache<>(CACHED_PAGE_COUNT);
+    private final LruCache<MerkleTree> subtrees = new LruCache<>(CACHED_PAGE_COUNT);
     private final LruCache<LongArrayList> blockLists = new LruCache<>(4);
     private final LruCache<List<PartitionSummary>> summaryLists = new LruCache<>(CACHED_SUMMARY_LIST_COUNT);
     private LongArrayList batchPointers = new LongArrayList();
@@ -152,41 +149,40 @@ public final class BatchArchive {
         return new BlockPage(blocks, next < pointers.size() ? next : 0);
     }
 
-    /** Requires that the batch which created {@code entry} is sealed. */
-    LockStatus describeLock(LockEntry entry) {
-        Batch batch = loadBatch(entry.createdHeight());
-        int pageIndex = entry.leafIndex() / LockIdPage.MAX_LOCK_IDS;
-        int indexInPage = entry.leafIndex() % LockIdPage.MAX_LOCK_IDS;
-        Subtree subtree = subtrees.getOrLoad(batch.leafPages().get(pageIndex).pointer(), pointer -> {
-            List<LockLeaf> leaves = readLeaves(pointer);
-            return new Subtree(leaves, LockLeaf.buildTree(parameters.networkId(), leaves));
-        });
-        LockProof proof = entry.createdHeight() > getConfirmedHeight()
-                ? null
-                : new LockProof.BatchInclusion(
-                        subtree.tree().getPath(indexInPage).concat(getUpperPath(batch, pageIndex)),
-                        batch.confirmedHeader());
-        Lock lock = new Lock(
-                entry.terms(), entry.amount(), subtree.leaves().get(indexInPage).fundingId());
-        return new LockStatus(
-                lock,
-                proof,
-                entry.spentCoins().ranges(),
-                entry.state(),
-                entry.spentCoins().amount());
+    /** Requires that batch {@code height} is sealed. */
+    Hash getFundingId(long height, int leafIndex) {
+        long pointer = loadBatch(height)
+                .leafPages()
+                .get(leafIndex / LockIdPage.MAX_LOCK_IDS)
+                .pointer();
+        return readLeaves(pointer).get(leafIndex % LockIdPage.MAX_LOCK_IDS).fundingId();
     }
 
-    /** Returns the number that the proof of {@code entry} states. Requires that its batch is sealed. */
-    long getLockNumber(LockEntry entry) {
-        List<PartitionSummary> summaries = summaryLists.getOrLoad(
-                entry.createdHeight(), height -> readContents(height).summaries());
+    /** Returns null until batch {@code height} is confirmed. */
+    @Nullable
+    LockProof findInclusionProof(long height, int leafIndex) {
+        if (height > getConfirmedHeight()) {
+            return null;
+        }
+        Batch batch = loadBatch(height);
+        int pageIndex = leafIndex / LockIdPage.MAX_LOCK_IDS;
+        MerkleTree subtree = subtrees.getOrLoad(
+                batch.leafPages().get(pageIndex).pointer(),
+                pointer -> LockLeaf.buildTree(parameters.networkId(), readLeaves(pointer)));
+        return new LockProof.BatchInclusion(
+                subtree.getPath(leafIndex % LockIdPage.MAX_LOCK_IDS).concat(getUpperPath(batch, pageIndex)),
+                batch.confirmedHeader());
+    }
+
+    /** Returns the number that the Merkle proof of a leaf states. Requires that batch {@code height} is sealed. */
+    long getLockNumber(long height, int leafIndex) {
+        List<PartitionSummary> summaries =
+                summaryLists.getOrLoad(height, _ -> readContents(height).summaries());
         long partitionPosition = MerkleTree.computePosition(1, partition, summaries.size());
         return LockNumber.of(
-                entry.createdHeight(),
+                height,
                 MerkleTree.computePosition(
-                        partitionPosition,
-                        entry.leafIndex(),
-                        summaries.get(partition).lockCount()));
+                        partitionPosition, leafIndex, summaries.get(partition).lockCount()));
     }
 
     Contents readContents(long height) {
@@ -238,7 +234,7 @@ public final class BatchArchive {
     }
 
     private List<LockLeaf> readLeaves(long pointer) {
-        return SnapshotParts.readAll(openBlob(pointer), LockLeaf::readFrom);
+        return leafLists.getOrLoad(pointer, _ -> SnapshotParts.readAll(openBlob(pointer), LockLeaf::readFrom));
     }
 
     private Batch loadBatch(long height) {

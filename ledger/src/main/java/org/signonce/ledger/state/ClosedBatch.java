@@ -82,8 +82,13 @@ public final class ClosedBatch {
         totals = new Totals(
                 totals.issued(),
                 totals.accounts()
-                        + (credit instanceof Credit.ToAccount || credit instanceof Credit.ToReserve ? value : 0),
-                totals.locks() + (credit instanceof Credit.NewLock ? value : 0),
+                        + (credit instanceof Credit.ToAccount
+                                        || credit instanceof Credit.ToReserve
+                                        || credit instanceof Credit.RefundDebit
+                                ? value
+                                : 0),
+                totals.locks()
+                        + (credit instanceof Credit.NewLock || credit instanceof Credit.CertifiedLock ? value : 0),
                 totals.bonds() + (credit instanceof Credit.ToBond || credit instanceof Credit.BondPosting ? value : 0),
                 totals.netSent() - value);
     }

@@ -9,6 +9,7 @@ import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.SignedSpend;
@@ -46,6 +47,7 @@ public sealed interface Command extends Encodable {
             case RunReclaims.TAG -> new RunReclaims();
             case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
+            case AdvanceLocks.TAG -> AdvanceLocks.readFields(reader);
             case FinishBatch.TAG -> new FinishBatch();
             case SealBatch.TAG -> new SealBatch(SealedBatch.readSummaries(reader));
             case ScheduleRules.VERSION_2_TAG -> new ScheduleRules(2, reader.readVarint());
@@ -241,6 +243,26 @@ public sealed interface Command extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeVarint(source).writeBytes(entries);
+        }
+    }
+
+    /** Certified locks whose funding another partition has committed in batch {@code height}. */
+    record AdvanceLocks(long height, List<Lock> locks) implements Control {
+        static final int MAX_LOCKS = 1024;
+        private static final int TAG = 18;
+
+        public static AdvanceLocks readFrom(ByteReader reader) {
+            reader.expectVersion("advance command", TAG);
+            return readFields(reader);
+        }
+
+        private static AdvanceLocks readFields(ByteReader reader) {
+            return new AdvanceLocks(reader.readVarint(), reader.readList("lock count", MAX_LOCKS, Lock::readFrom));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeVarint(height).writeList(locks);
         }
     }
 

@@ -20,6 +20,8 @@ sealed interface Credit extends Encodable {
         return switch (this) {
             case ToAccount credit -> credit.amount();
             case NewLock credit -> credit.lock().amount();
+            case CertifiedLock credit -> credit.lock().amount();
+            case RefundDebit debit -> -debit.request().amount();
             case ToBond credit -> credit.amount();
             case ToReserve credit -> credit.amount();
             case BondPosting credit -> credit.amount();
@@ -44,6 +46,8 @@ sealed interface Credit extends Encodable {
         return switch (tag) {
             case ToAccount.TAG -> new ToAccount(PublicKey.readFrom(reader), reader.readVarint());
             case NewLock.TAG -> new NewLock(Lock.readFrom(reader));
+            case CertifiedLock.TAG -> new CertifiedLock(Lock.readFrom(reader));
+            case RefundDebit.TAG -> new RefundDebit(RefundRequest.readFields(reader), reader.readVarint());
             case ToBond.TAG -> new ToBond(PublicKey.readFrom(reader), reader.readVarint());
             case RefundRequest.TAG -> RefundRequest.readFields(reader);
             case Claim.TAG -> Claim.readFields(reader);
@@ -92,6 +96,27 @@ sealed interface Credit extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(lock);
+        }
+    }
+
+    /** A lock that needs no confirmation, and that an advance may already have created. */
+    record CertifiedLock(Lock lock) implements Credit {
+        private static final int TAG = 50;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(lock);
+        }
+    }
+
+    /** Takes a refund that is already in its owner's return balance from the payer's reserve with {@code releaseHeight}. */
+    record RefundDebit(RefundRequest request, long releaseHeight) implements Credit {
+        private static final int TAG = 51;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            request.writeFields(writer.writeByte(TAG));
+            writer.writeVarint(releaseHeight);
         }
     }
 

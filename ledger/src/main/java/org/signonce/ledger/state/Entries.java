@@ -5,6 +5,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -109,6 +110,24 @@ final class Entries {
                         (output, statement) -> output.writeVarint(
                                         committee.operators().indexOf(statement.operator()))
                                 .writeList(statement.entries()));
+    }
+
+    static Encodable encodeReturnCollection(PublicKey owner, int committeeId) {
+        return writer -> writer.writeByte(16).write(owner).writeVarint(committeeId);
+    }
+
+    static Encodable encodeReturnMove(Hash operationId, Operation.MoveReturns move) {
+        return writer -> writer.writeByte(17)
+                .write(operationId)
+                .writeVarint(move.committeeId())
+                .write(move.payee())
+                .writeVarint(move.amount());
+    }
+
+    static Encodable encodeRefundAdvance(Credit.RefundRequest request, int committeeId) {
+        Encodable movement = encodeMovement(
+                REFUND_ADVANCE_TAG, request.spendId(), request.payer(), request.owner(), request.amount());
+        return writer -> writer.write(movement).writeVarint(committeeId);
     }
 
     private static Encodable encodeMovement(int tag, Hash id, PublicKey source, PublicKey target, long amount) {

@@ -1,17 +1,22 @@
 package org.signonce.ledger.state;
 
+import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockProof;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
 
 /**
  * A copy of one lock's state.
  *
  * @param row the lock's row while it is live, otherwise {@link RowIndex#NO_ROW}
+ * @param indexInBatch the index of its leaf, or for a certified lock {@link #FIRST_CERTIFIED_INDEX} plus its sequence number
  * @param hasSpendAnnotations whether a spend whose first input is this lock may have a {@link SpendAnnotation}
  */
 record LockEntry(
@@ -19,12 +24,14 @@ record LockEntry(
         LockTerms terms,
         long amount,
         long createdHeight,
-        int leafIndex,
+        int indexInBatch,
         SpentCoins spentCoins,
         SpendHistory.Cursor historyCursor,
         LockStatus.State state,
         boolean hasSpendAnnotations)
         implements Encodable {
+    static final int FIRST_CERTIFIED_INDEX = 1 << 30;
+
     /** Reads a closed lock. */
     static LockEntry readFrom(ByteReader reader) {
         return new LockEntry(
@@ -39,18 +46,35 @@ record LockEntry(
                 true);
     }
 
+    boolean isCertified() {
+        return indexInBatch >= FIRST_CERTIFIED_INDEX;
+    }
+
+    LockStatus toStatus(Hash fundingId, @Nullable LockProof proof) {
+        return new LockStatus(
+                new Lock(terms, amount, fundingId), proof, spentCoins.ranges(), state, spentCoins.amount());
+    }
+
     boolean isLive() {
         return row != RowIndex.NO_ROW;
     }
 
     LockEntry toClosed(LockStatus.State finalState) {
         return new LockEntry(
-                RowIndex.NO_ROW, terms, amount, createdHeight, leafIndex, spentCoins, historyCursor, finalState, true);
+                RowIndex.NO_ROW,
+                terms,
+                amount,
+                createdHeight,
+                indexInBatch,
+                spentCoins,
+                historyCursor,
+                finalState,
+                true);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.write(terms).writeVarint(amount).writeVarint(createdHeight).writeVarint(leafIndex);
+        writer.write(terms).writeVarint(amount).writeVarint(createdHeight).writeVarint(indexInBatch);
         writer.write(spentCoins).write(historyCursor).writeByte(state.getId());
     }
 }

@@ -3,6 +3,7 @@ package org.signonce.ledger.state;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.LongTable;
@@ -53,6 +54,7 @@ final class LockTable {
     private final RowIndex rowsById;
     private final RowIndex firstRowsByOwner;
     private final HistoryIndex historyIndex;
+    private final Consumer<PublicKey> onFunded;
 
     /** The spent coins of the locks whose {@link #SPENT_PREFIX} is {@link #FRAGMENTED}. */
     private final Int2ObjectOpenHashMap<SpentCoins> fragmentedCoins = new Int2ObjectOpenHashMap<>();
@@ -63,7 +65,9 @@ final class LockTable {
     private int queuedReclaimCount;
     private long unspentTotal;
 
-    LockTable(HistoryIndex historyIndex, long hashSeed) {
+    /** @param onFunded receives the owner of each new lock */
+    LockTable(HistoryIndex historyIndex, long hashSeed, Consumer<PublicKey> onFunded) {
+        this.onFunded = onFunded;
         this.historyIndex = historyIndex;
         rowsById = new RowIndex(hashSeed);
         firstRowsByOwner = new RowIndex(hashSeed);
@@ -81,7 +85,7 @@ final class LockTable {
         return unspentTotal;
     }
 
-    void add(Hash lockId, Lock lock, long createdHeight, int leafIndex) {
+    void add(Hash lockId, Lock lock, long createdHeight, int indexInBatch) {
         int row = firstFreeRow;
         if (row == RowIndex.NO_ROW) {
             row = rowCount++;
@@ -92,12 +96,13 @@ final class LockTable {
         definitions.setHash(row, OWNER, lock.owner().point());
         definitions.set(row, AMOUNT, lock.amount());
         definitions.set(row, FALLBACK_TIME, lock.fallbackTimeMillis());
-        definitions.set(row, COMMITTEE_AND_LEAF, (long) lock.committeeId() << 32 | leafIndex);
+        definitions.set(row, COMMITTEE_AND_LEAF, (long) lock.committeeId() << 32 | indexInBatch);
         states.set(row, HEIGHT_AND_FLAGS, createdHeight << 8 | LIVE);
         rowsById.add(lockId.word0(), row);
         linkToOwner(row, lock.owner());
         liveCount++;
         unspentTotal += lock.amount();
+        onFunded.accept(lock.owner());
     }
 
     /** Loads the first lock of each spend into the CPU cache. */

@@ -179,13 +179,25 @@ final class OpenBatch {
         send(routing.getAccountPartition(request.payer()), request);
     }
 
-    /** Sends the payer's pending reserved credits first, because they may be what funds the refund. */
     void requestFundedRefund(Credit.RefundRequest request, long releaseHeight) {
+        sendToPayer(request, new Credit.FundedRefund(request, releaseHeight));
+    }
+
+    /** Debits the payer in this batch, for a refund that the caller has added to a return balance. */
+    void debitRefund(Credit.RefundRequest request, long releaseHeight) {
+        recordMovement(
+                request.payer(),
+                AccountMovement.of(AccountMovement.Kind.REFUND_PAID, request.amount(), request.spendId()));
+        sendToPayer(request, new Credit.RefundDebit(request, releaseHeight));
+    }
+
+    /** Sends the payer's pending reserved credits first, because they may be what funds the refund. */
+    private void sendToPayer(Credit.RefundRequest request, Credit credit) {
         long pendingAmount = pendingReservedCredits.remove(accountHistory.findRow(request.payer()));
         if (pendingAmount > 0) {
             sendToReserve(request.payer(), pendingAmount, windowEndHeight);
         }
-        send(routing.getAccountPartition(request.payer()), new Credit.FundedRefund(request, releaseHeight));
+        send(routing.getAccountPartition(request.payer()), credit);
     }
 
     void sendToBonds(Credit credit) {
@@ -230,7 +242,7 @@ final class OpenBatch {
         pendingEntries.reset();
     }
 
-    private void send(int target, Credit credit) {
+    void send(int target, Credit credit) {
         netSent += credit.getValue();
         Entries.writeFramed(pendingPages.get(target), scratch, credit);
         if (pendingPages.get(target).size() >= PAGE_BYTES) {

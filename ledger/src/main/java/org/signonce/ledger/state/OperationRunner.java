@@ -5,7 +5,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockStatus;
@@ -27,6 +29,8 @@ final class OperationRunner {
     private final OpenBatch batch;
     private final Accounts accounts;
     private final LockTable locks;
+    private final CertifiedLocks certifiedLocks;
+    private final ReturnBalances returns;
     private final ReclaimQueue reclaims;
     private final Bonds bonds;
     private final Notes notes;
@@ -46,6 +50,8 @@ final class OperationRunner {
         batch = data.batch();
         accounts = data.accounts();
         locks = data.locks();
+        certifiedLocks = data.certifiedLocks();
+        returns = data.returns();
         reclaims = data.reclaims();
         bonds = data.bonds();
         notes = new Notes(parameters.networkId(), data);
@@ -64,8 +70,9 @@ final class OperationRunner {
     Decision run(SignedOperation signed) {
         PublicKey signer = signed.signer();
         return switch (signed.operation()) {
-            // These two are idempotent by their subject, so their IDs need no record.
+            // These three are idempotent by their subject, so their IDs need no record.
             case Operation.Reclaim reclaim -> queueReclaim(signer, reclaim);
+            case Operation.CollectReturns collection -> batch.decide(collectReturns(signer, collection));
             case Operation.Reverse reverse -> reversals.reverse(signer, reverse.spend());
             // A refused debit is recorded, or anyone could replay it once the account has the funds.
             case Operation.Transfer transfer ->
@@ -74,7 +81,8 @@ final class OperationRunner {
                 runOnce(signed, /* recordsRefusal= */ true, () -> fundLocks(signed, funding));
             case Operation.PostBond posting ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
-            case Operation.CollectReturns _, Operation.MoveReturns _ -> batch.decide(Outcome.INVALID_TERMS);
+            case Operation.MoveReturns move ->
+                runOnce(signed, /* recordsRefusal= */ true, () -> moveReturns(signed, move));
             case Operation.Refund refund -> runRefund(signed, refund, 0);
             case Operation.AddNote note -> batch.decide(notes.addNote(signer, note));
             case Operation.RegisterReversalKey registration ->
@@ -201,6 +209,40 @@ final class OperationRunner {
         batch.addEntry(Entries.encodeFunding(
                 signed.id(), signed.signer(), amount, funding.orders().size()));
         signed.getFundedLocks(parameters.networkId()).forEach(batch::createLock);
+        return Outcome.APPLIED;
+    }
+
+    /** The lock is required so that a key which never held money cannot occupy a row. */
+    private Outcome collectReturns(PublicKey signer, Operation.CollectReturns collection) {
+        LockEntry lock = locks.find(collection.lockId());
+        if (lock == null || !lock.terms().owner().equals(signer)) {
+            return Outcome.UNKNOWN_LOCK;
+        }
+        if (lock.terms().committeeId() != collection.committeeId()) {
+            return Outcome.LOCK_MISMATCH;
+        }
+        returns.openBalance(signer, collection.committeeId());
+        return Outcome.APPLIED;
+    }
+
+    private Outcome moveReturns(SignedOperation signed, Operation.MoveReturns move) {
+        if (!move.payee().key().equals(signed.signer())) {
+            return Outcome.UNAUTHORIZED;
+        }
+        if (move.payee() instanceof Payee.NewLock(LockTerms terms) && !registry.permitsTerms(terms)) {
+            return Outcome.INVALID_TERMS;
+        }
+        if (!returns.tryDebit(signed.signer(), move.committeeId(), move.amount())) {
+            return Outcome.INSUFFICIENT_FUNDS;
+        }
+        batch.addEntry(Entries.encodeReturnMove(signed.id(), move));
+        switch (move.payee()) {
+            case Payee.NewLock _ ->
+                signed.getFundedLocks(parameters.networkId()).forEach(certifiedLocks::sendLock);
+            case Payee.Account(PublicKey account) ->
+                batch.creditAccount(
+                        account, AccountMovement.of(AccountMovement.Kind.RETURNED_SPEND, move.amount(), signed.id()));
+        }
         return Outcome.APPLIED;
     }
 

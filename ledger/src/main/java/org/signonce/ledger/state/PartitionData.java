@@ -1,7 +1,7 @@
 package org.signonce.ledger.state;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.LongTable;
@@ -9,6 +9,7 @@ import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 
 /** The tables of one partition, which its commands change and its queries read. */
 record PartitionData(
@@ -27,7 +28,10 @@ record PartitionData(
         Rules rules,
         Reserves reserves,
         Claims claims,
-        Acquirers acquirers) {
+        Acquirers acquirers,
+        CertifiedLocks certifiedLocks,
+        ReturnBalances returns,
+        List<PublicKey> fundedOwners) {
     static PartitionData create(PartitionState.Setup setup, HistoryFile history) {
         NetworkParameters parameters = setup.routing().directory().parameters();
         NetworkId networkId = parameters.networkId();
@@ -38,7 +42,8 @@ record PartitionData(
         Acquirers acquirers = new Acquirers();
         OpenBatch batch = new OpenBatch(setup.routing(), history, accountHistory, rules, acquirers);
         RegistryReplica registry = new RegistryReplica(setup.routing().directory(), batch);
-        LockTable locks = new LockTable(historyIndex, setup.hashSeed());
+        List<PublicKey> fundedOwners = new ArrayList<>();
+        LockTable locks = new LockTable(historyIndex, setup.hashSeed(), fundedOwners::add);
         SpendFeed spendFeed = new SpendFeed(batch, registry);
         SpendRecords spends =
                 new SpendRecords(locks, new SpendHistory(networkId, history), historyIndex, spendFeed, batch);
@@ -58,12 +63,17 @@ record PartitionData(
                 rules,
                 reserves,
                 new Claims(spends, batch),
-                acquirers);
+                acquirers,
+                new CertifiedLocks(setup, batch, locks, historyIndex),
+                new ReturnBalances(batch, setup.hashSeed(), fundedOwners::add),
+                fundedOwners);
     }
 
     List<LongTable> getTables() {
-        return Stream.concat(Stream.of(accounts.getTable(), accountHistory.getTable()), locks.getTables().stream())
-                .toList();
+        List<LongTable> tables = new ArrayList<>(List.of(accounts.getTable(), accountHistory.getTable()));
+        tables.addAll(locks.getTables());
+        tables.add(returns.getTable());
+        return tables;
     }
 
     void save(ByteWriter writer) {
@@ -83,6 +93,8 @@ record PartitionData(
         reclaims.save(writer);
         bonds.save(writer);
         evidenceFeed.save(writer);
+        certifiedLocks.save(writer);
+        returns.save(writer);
     }
 
     void restore(ByteReader reader, int rulesVersion) {
@@ -109,5 +121,9 @@ record PartitionData(
         reclaims.restore(reader);
         bonds.restore(reader, /* isFirstRelease= */ rulesVersion == 1);
         evidenceFeed.restore(reader, rulesVersion);
+        if (rulesVersion >= 3) {
+            certifiedLocks.restore(reader);
+            returns.restore(reader);
+        }
     }
 }

@@ -37,8 +37,11 @@ public final class PartitionState {
     /** The {@code hashSeed} affects neither a decision nor the history. */
     public record Setup(LedgerRouting routing, int partition, SigningKey ledgerKey, long hashSeed) {}
 
-    /** @param hasChanged false if the command had no effect, so that it need not be logged */
-    public record Result(List<Decision> decisions, boolean hasChanged) {}
+    /**
+     * @param hasChanged false if the command had no effect, so that it need not be logged
+     * @param fundedOwners the owners that received a lock or a return
+     */
+    public record Result(List<Decision> decisions, boolean hasChanged, List<PublicKey> fundedOwners) {}
 
     private final Setup setup;
     private final NetworkParameters parameters;
@@ -65,12 +68,16 @@ public final class PartitionState {
         policy = new PolicyPublisher(data);
         migration = new RulesMigration(parameters.networkId(), data, history::readCommand);
         operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
-        view = new PartitionView(data, settlement, reversals, this::getCreditedHeight);
         prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals, releases);
+        view = new PartitionView(setup, data, settlement, reversals, this::getCreditedHeight);
     }
 
     public HistoryIndex getHistoryIndex() {
         return data.historyIndex();
+    }
+
+    public AdvanceQueue getAdvances() {
+        return data.certifiedLocks().getAdvances();
     }
 
     public Rules getRules() {
@@ -99,6 +106,8 @@ public final class PartitionState {
                         || operation instanceof Operation.RotateReversalKey
                         || (operation instanceof Operation.Reverse reverse && Reversals.isToOwnLock(reverse.spend()))
                         || operation instanceof Operation.AddNote
+                        || operation instanceof Operation.CollectReturns
+                        || operation instanceof Operation.MoveReturns
                         || (operation instanceof Operation.RegisterCommittee(Committee committee)
                                 && !committee.fitsNarrowFormat()));
     }
@@ -178,13 +187,16 @@ public final class PartitionState {
             }
         };
         data.batch().flushEntries();
+        List<PublicKey> fundedOwners = List.copyOf(data.fundedOwners());
+        data.fundedOwners().clear();
         // Every effect of a submission writes to the history file, queues a reclaim or adds a hold.
         return new Result(
                 decisions,
                 command instanceof Command.Control
                         || history.getSizeBytes() != initialHistoryBytes
                         || data.locks().getQueuedReclaimCount() != initialReclaimCount
-                        || data.reserves().getHoldCount() != initialHoldCount);
+                        || data.reserves().getHoldCount() != initialHoldCount,
+                fundedOwners);
     }
 
     /** Returns the large tables, which a snapshot stores apart from what {@link #save} writes. */
@@ -218,6 +230,7 @@ public final class PartitionState {
             case Command.RunReclaims _ -> data.reclaims().runStep();
             case Command.CloseBatch close -> closeBatch(close);
             case Command.ApplyCredits page -> applyCredits(page, logPosition);
+            case Command.AdvanceLocks advance -> advanceLocks(advance);
             case Command.FinishBatch _ -> finishBatch();
             case Command.SealBatch seal -> sealBatch(seal.summaries());
             case Command.ScheduleRules schedule -> data.rules().scheduleVersion(schedule);
@@ -258,12 +271,23 @@ public final class PartitionState {
         // The constructor of Totals checks that value is conserved.
         Totals totals = new Totals(
                 operationRunner.getIssuedTotal(),
-                data.accounts().getBalanceTotal(),
-                data.locks().getUnspentTotal(),
+                data.accounts().getBalanceTotal() + data.returns().getBalanceTotal(),
+                data.locks().getUnspentTotal() - data.certifiedLocks().getAdvancedAmount(close.height()),
                 data.bonds().getTotal(),
                 data.batch().getNetSent());
         closedBatch = new ClosedBatch(parameters.networkId(), history, closure, totals);
         history.finishBlocks();
+    }
+
+    /** Once a batch has received all its credits, its locks exist, and some may be closed again. */
+    private void advanceLocks(Command.AdvanceLocks advance) {
+        if (advance.height() > data.batch().getHeight()) {
+            throw new IllegalStateException("cannot advance locks of height=%d: openHeight=%d"
+                    .formatted(advance.height(), data.batch().getHeight()));
+        }
+        if (advance.height() > getCreditedHeight()) {
+            advance.locks().forEach(lock -> data.certifiedLocks().advanceLock(lock, advance.height()));
+        }
     }
 
     private void applyCredits(Command.ApplyCredits page, long logPosition) {
@@ -289,6 +313,8 @@ public final class PartitionState {
                 data.locks()
                         .add(lockId, lock, getClosedHeight(), batch.addLeaf(new LockLeaf(lockId, lock.fundingId())));
             }
+            case Credit.CertifiedLock(Lock lock) -> data.certifiedLocks().bookLock(lock, batch, getClosedHeight());
+            case Credit.RefundDebit debit -> data.accounts().debitReserve(debit);
             case Credit.ToReserve reserved -> data.accounts().creditReserve(reserved);
             case Credit.ToBond posting -> data.bonds().add(posting);
             case Credit.BondPosting posting -> data.bonds().add(posting);
@@ -324,6 +350,7 @@ public final class PartitionState {
 
     private void finishBatch() {
         getClosedBatch().finish();
+        data.certifiedLocks().finishBatch(getClosedHeight());
         data.accounts().releaseReserves(getClosedHeight());
         data.acquirers().removePendingKeys(getClosedHeight());
         if (getClosedHeight() == data.rules().getFirstHeight(2)) {
@@ -360,5 +387,6 @@ public final class PartitionState {
                     .formatted(getClosedHeight(), netSent, batch.getSummary(), summaries));
         }
         data.archive().append(summaries, batch.getLeafPages(), batch.getBlockPointers());
+        getAdvances().removeSealed(getClosedHeight());
     }
 }

@@ -4,10 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.signonce.ledger.history.DataNotLoaded;
-import org.signonce.ledger.store.RowIndex;
 import org.signonce.protocol.IntervalSet;
-import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -18,41 +15,45 @@ import org.signonce.protocol.api.ledger.CertificateEffect;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockReference;
-import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
-import org.signonce.protocol.api.ledger.OwnerLocksPage;
-import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** Read access to a partition's state. It includes commands that are not yet committed, so answers must wait for them. */
 public final class PartitionView {
-    /** Bounds the locks of other committees that one page of an owner's locks skips. */
-    private static final int MAX_VISITED_LOCKS = 1024;
-
     /** Where the log holds a settled certificate. */
     public record CertificateLocation(long logPosition, int bundleIndex) {}
 
     private final PartitionData data;
+    private final LockQueries lockQueries;
     private final Settlement settlement;
     private final Reversals reversals;
     private final LongSupplier creditedHeight;
 
-    PartitionView(PartitionData data, Settlement settlement, Reversals reversals, LongSupplier creditedHeight) {
+    PartitionView(
+            PartitionState.Setup setup,
+            PartitionData data,
+            Settlement settlement,
+            Reversals reversals,
+            LongSupplier creditedHeight) {
         this.reversals = reversals;
         this.creditedHeight = creditedHeight;
         this.data = data;
+        lockQueries = new LockQueries(setup, data);
         this.settlement = settlement;
     }
 
     public BatchArchive getArchive() {
         return data.archive();
+    }
+
+    public LockQueries getLocks() {
+        return lockQueries;
     }
 
     public RegistryReplica getRegistry() {
@@ -154,46 +155,12 @@ public final class PartitionView {
         return data.bonds().getStatus(operator, data.registry().isConvicted(operator));
     }
 
-    /** Returns null unless a sealed batch has created the lock. */
-    public @Nullable LockStatus findLock(Hash lockId) {
-        LockEntry lock = data.locks().find(lockId);
-        return lock != null && isSealed(lock) ? data.archive().describeLock(lock) : null;
-    }
-
     public IntervalSet getSpentRanges(LockReference lock) {
         SpentCoins coins = data.locks().findSpentCoins(lock);
         if (coins == null) {
             return IntervalSet.ofBounds(0, Long.MAX_VALUE);
         }
         return coins.isExact() ? coins.ranges() : IntervalSet.EMPTY;
-    }
-
-    public List<Long> getClosedLockNumbers(LockReference lock) {
-        LockEntry entry = data.locks().findClosed(lock);
-        long lockNumber = entry != null && isSealed(entry) ? data.archive().getLockNumber(entry) : LockNumber.NONE;
-        return lockNumber == LockNumber.NONE ? List.of() : List.of(lockNumber);
-    }
-
-    public OwnerLocksPage getOwnerLocks(OwnerLocksRequest request) {
-        LockTable locks = data.locks();
-        int row = request.firstLockId() == null ? RowIndex.NO_ROW : locks.findRow(request.firstLockId());
-        if (row == RowIndex.NO_ROW || !locks.getEntry(row).terms().owner().equals(request.owner())) {
-            row = locks.findFirstRow(request.owner());
-        }
-        List<LockEntry> entries = new ArrayList<>();
-        int visitedCount = 0;
-        while (row != RowIndex.NO_ROW
-                && entries.size() < OwnerLocksPage.MAX_LOCKS
-                && visitedCount++ < MAX_VISITED_LOCKS) {
-            LockEntry lock = locks.getEntry(row);
-            if (lock.terms().committeeId() == request.committeeId() && isSealed(lock)) {
-                entries.add(lock);
-            }
-            row = locks.getNextRow(row);
-        }
-        return new OwnerLocksPage(
-                DataNotLoaded.mapEach(entries, data.archive()::describeLock),
-                row == RowIndex.NO_ROW ? null : locks.getId(row));
     }
 
     public SpendStatus getSpendStatus(Spend spend) {
@@ -248,9 +215,5 @@ public final class PartitionView {
         long otherAmount = annotation.orderedRefundAmount - inTransitAmount;
         long owedAmount = data.rules().isVersion2(sealedHeight) ? annotation.owedRefundAmount : otherAmount;
         return new SpendDetails.Refunds(otherAmount - owedAmount, inTransitAmount, owedAmount);
-    }
-
-    private boolean isSealed(LockEntry lock) {
-        return lock.createdHeight() <= data.archive().getSealedHeight();
     }
 }

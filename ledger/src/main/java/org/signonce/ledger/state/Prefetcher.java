@@ -66,6 +66,7 @@ final class Prefetcher {
     private void prefetchOperation(SignedOperation signed) {
         switch (signed.operation()) {
             case Operation.Reclaim reclaim -> data.locks().find(reclaim.lockId());
+            case Operation.CollectReturns collection -> data.locks().find(collection.lockId());
             case Operation.Reverse reverse -> prefetchDecisions(reverse.spend());
             case Operation.AddNote note -> new Notes(networkId, data).prefetchNote(note);
             default -> index.prefetch(HistoryIndex.Kind.OPERATION, signed.id());

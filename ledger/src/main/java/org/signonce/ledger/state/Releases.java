@@ -70,12 +70,14 @@ final class Releases {
             IntervalSet coins = SpendRecords.toIntervalSet(ranges);
             spends.recordRelease(release.computePartitionKey(), lock, ranges, logPosition, index);
             batch.addEntry(Entries.encodeRelease(release, getCommittee(release), coins));
-            batch.creditAccount(
-                    release.owner(),
-                    AccountMovement.of(
-                            AccountMovement.Kind.RECLAIM,
-                            coins.getTotalLength(),
-                            release.getRange().lockId()));
+            data.returns()
+                    .returnCoins(
+                            release.owner(),
+                            release.committeeId(),
+                            AccountMovement.of(
+                                    AccountMovement.Kind.RECLAIM,
+                                    coins.getTotalLength(),
+                                    release.getRange().lockId()));
         }
         return isComplete ? Outcome.APPLIED : Outcome.PARTLY_APPLIED;
     }

@@ -30,6 +30,7 @@ final class Reversals {
     private final NetworkId networkId;
     private final SpendRecords spends;
     private final Claims claims;
+    private final ReturnBalances returns;
     private final HistoryIndex historyIndex;
     private final Acquirers acquirers;
     private final OpenBatch batch;
@@ -40,6 +41,7 @@ final class Reversals {
         this.networkId = networkId;
         spends = data.spends();
         claims = data.claims();
+        returns = data.returns();
         historyIndex = data.historyIndex();
         acquirers = data.acquirers();
         batch = data.batch();
@@ -74,6 +76,12 @@ final class Reversals {
         }
         long paidAmount = annotation.getPaidAmount(spend, certificate);
         long refundAmount = paidAmount - annotation.orderedRefundAmount;
+        if (certificate != null && refundAmount > 0 && canAdvance(spend, certificate, annotation)) {
+            annotation.orderedRefundAmount += refundAmount;
+            Decision advanced = recordReversal(spend, annotation, Outcome.REFUND_DUE, refundAmount);
+            advanceRefund(spend, certificate, refundAmount);
+            return advanced;
+        }
         if (certificate != null && refundAmount > 0) {
             orderRefund(createRequest(spend, refundAmount), annotation, getWindowEndHeight(spend, certificate));
         }
@@ -138,9 +146,14 @@ final class Reversals {
             return Outcome.INSUFFICIENT_FUNDS;
         }
         historyIndex.put(HistoryIndex.Kind.REFUND, refundKey, writer -> writer.writeVarint(refund.amount()));
-        orderRefund(createRequest(spend, refund.amount()), annotation, releaseHeight);
-        spends.putAnnotation(spend, annotation);
         batch.addEntry(Entries.encodeRefund(signed.id(), refund.amount(), spend));
+        if (canAdvance(spend, certificate, annotation)) {
+            annotation.orderedRefundAmount += refund.amount();
+            advanceRefund(spend, certificate, refund.amount());
+        } else {
+            orderRefund(createRequest(spend, refund.amount()), annotation, releaseHeight);
+        }
+        spends.putAnnotation(spend, annotation);
         return Outcome.APPLIED;
     }
 
@@ -190,6 +203,20 @@ final class Reversals {
 
     private long getWindowEndHeight(PublicKey payee, Decision certificate) {
         return batch.getReleaseHeight(payee, rules.getWindowEndHeight(certificate.height()));
+    }
+
+    /** Returns whether the owner collects returns, and the payee's reserve still holds the coins that its locks paid. */
+    private boolean canAdvance(Spend spend, Decision certificate, SpendAnnotation annotation) {
+        return returns.isCollecting(spend.owner(), spend.committeeId())
+                && annotation.claim == null
+                && getWindowEndHeight(spend, certificate) >= batch.getHeight();
+    }
+
+    private void advanceRefund(Spend spend, Decision certificate, long amount) {
+        Credit.RefundRequest request = createRequest(spend, amount);
+        returns.addToBalance(spend.owner(), spend.committeeId(), amount);
+        batch.addEntry(Entries.encodeRefundAdvance(request, spend.committeeId()));
+        batch.debitRefund(request, getWindowEndHeight(spend, certificate));
     }
 
     /** Funds the refund from the payer's reserve with {@code releaseHeight}, or makes it a debt if that is released. */

@@ -29,6 +29,8 @@ final class Settlement {
     private final NetworkId networkId;
     private final SpendRecords spends;
     private final Claims claims;
+    private final CertifiedLocks certifiedLocks;
+    private final ReturnBalances returns;
     private final RegistryReplica registry;
     private final EvidenceFeed evidenceFeed;
     private final OpenBatch batch;
@@ -40,6 +42,8 @@ final class Settlement {
         this.networkId = networkId;
         this.spends = data.spends();
         this.claims = data.claims();
+        this.certifiedLocks = data.certifiedLocks();
+        this.returns = data.returns();
         this.registry = data.registry();
         this.evidenceFeed = data.evidenceFeed();
         this.batch = data.batch();
@@ -128,8 +132,10 @@ final class Settlement {
     private Outcome creditPayee(Arrival arrival, SpendAnnotation annotation) {
         Spend spend = arrival.getSpend();
         if (annotation.reversal != null) {
-            batch.creditAccount(
-                    spend.owner(), AccountMovement.of(AccountMovement.Kind.RETURNED_SPEND, spend.amount(), spend.id()));
+            returns.returnCoins(
+                    spend.owner(),
+                    spend.committeeId(),
+                    AccountMovement.of(AccountMovement.Kind.RETURNED_SPEND, spend.amount(), spend.id()));
             return Outcome.RETURNED;
         }
         return switch (spend.payee()) {
@@ -146,7 +152,11 @@ final class Settlement {
     private Outcome createPayeeLock(Spend spend) {
         Lock payeeLock = Objects.requireNonNull(spend.getPayeeLock());
         if (registry.permitsTerms(payeeLock.terms())) {
-            batch.createLock(payeeLock);
+            if (batch.isVersion3()) {
+                certifiedLocks.sendLock(payeeLock);
+            } else {
+                batch.createLock(payeeLock);
+            }
             return Outcome.SETTLED;
         }
         batch.creditAccount(

@@ -29,7 +29,8 @@ public final class HistoryIndex {
         NOTE(20),
         ACCOUNT_WITH_NOTES(21),
         EVIDENCE(4),
-        REFUND(5);
+        REFUND(5),
+        CERTIFIED_LOCK(6);
 
         private final int id;
 
