@@ -409,7 +409,7 @@ class HttpApiTest {
     @Test
     void pipelinedRequestsAreAnsweredInOrder() throws Exception {
         NodeSpec gateway = CLUSTER.getDeployment().listNodes(Role.GATEWAY).getFirst();
-        String head = "GET %s HTTP/1.1\r\nAuthorization: Bearer " + apiKey + "\r\nConnection: %s\r\n\r\n";
+        String head = "GET %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + apiKey + "\r\nConnection: %s\r\n\r\n";
         String requests = head.formatted("/v1/settlement", "keep-alive")
                 + head.formatted("/v1/payments?limit=%zz", "keep-alive")
                 + head.formatted("/v1/payments", "close");

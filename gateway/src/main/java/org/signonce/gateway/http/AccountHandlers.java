@@ -1,6 +1,7 @@
 package org.signonce.gateway.http;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.client.ledger.MovementReader;
@@ -8,27 +9,31 @@ import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
+import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Serves the requests that read a merchant's account from the ledger. The gateway keeps no copy of it. */
 final class AccountHandlers {
-    private static final int MAX_IN_FLIGHT = 32;
-    private static final int MAX_IN_FLIGHT_PER_MERCHANT = 4;
     private static final int DEFAULT_LIST_LIMIT = 25;
     private static final int MAX_LIST_LIMIT = 100;
 
     private final NetworkParameters parameters;
     private final LedgerClient ledger;
     private final SettlementService settlements;
-    private final MerchantLimiter limiter = new MerchantLimiter(MAX_IN_FLIGHT, MAX_IN_FLIGHT_PER_MERCHANT);
+    private final Environment environment;
+    private final MerchantNotes notes;
+    private final MerchantNotes reportNotes;
+    private final MerchantLimiter limiter;
 
     private record SettlementView(
             PublicKey merchant,
             long balance,
             long availableBalance,
             long reservedBalance,
+            @Nullable String nextReleaseTime,
             long refundDebt,
             ClaimTotals claims,
             boolean reversalKeyRegistered,
@@ -37,10 +42,15 @@ final class AccountHandlers {
             String confirmedTime,
             long batchIntervalMillis) {}
 
-    AccountHandlers(NetworkParameters parameters, LedgerClient ledger, SettlementService settlements) {
-        this.parameters = parameters;
-        this.ledger = ledger;
-        this.settlements = settlements;
+    /** @param reportLedger retries for longer, because a report that has begun cannot send an error */
+    AccountHandlers(Environment environment, MerchantNotes notes, LedgerClient reportLedger, MerchantLimiter limiter) {
+        this.environment = environment;
+        this.notes = notes;
+        this.limiter = limiter;
+        ledger = notes.ledger();
+        settlements = notes.settlements();
+        parameters = ledger.getRouting().directory().parameters();
+        reportNotes = new MerchantNotes(reportLedger, settlements);
     }
 
     /** Returns a callback that passes a value to {@code onSuccess}, and a failure to the client. */
@@ -55,47 +65,96 @@ final class AccountHandlers {
 
     Consumer<Exchange> prepareList(ApiRequest request) {
         PublicKey merchant = request.requireMerchant();
-        Parameters query = request.parseQuery("limit", "cursor");
+        Parameters query = request.parseQuery("limit", "cursor", "from", "to", "time_zone");
         int limit = (int) query.getInteger("limit", 1, MAX_LIST_LIMIT, DEFAULT_LIST_LIMIT);
-        MovementReader.Position start = query.hasField("cursor")
-                ? query.parseString("cursor", PaymentListing::parseCursor)
-                : MovementReader.Position.createEndOfBatch(Long.MAX_VALUE);
-        var reader = new MovementReader(ledger, merchant, start, 0, limit + 1);
+        DateRange range = DateRange.parseQuery(parameters, query);
+        MovementReader.Position cursor =
+                query.hasField("cursor") ? query.parseString("cursor", PaymentListing::parseCursor) : null;
+        MovementReader.Position start =
+                cursor != null ? cursor : MovementReader.Position.createEndOfBatch(range.toHeight());
+        var reader = new MovementReader(ledger, merchant, start, range.fromHeight(), limit + 1);
         return limiter.limitAction(
                 merchant,
-                exchange ->
-                        new PaymentListing(exchange, request.credential(), settlements, reader, limit).readPayments());
+                exchange -> requireMovement(
+                        exchange,
+                        merchant,
+                        cursor,
+                        new PaymentListing(exchange, merchant, notes, reader, limit)::readPayments));
+    }
+
+    /** Every cursor that a page returns is the position of one of the merchant's movements. */
+    private void requireMovement(
+            Exchange exchange, PublicKey merchant, MovementReader.@Nullable Position cursor, Runnable onValid) {
+        if (cursor == null) {
+            onValid.run();
+        } else if (cursor.partition() >= ledger.getRouting().getPartitionCount()) {
+            exchange.sendError(PaymentListing.INVALID_CURSOR);
+        } else {
+            var query = new MovementQuery(merchant, cursor.height(), cursor.height(), cursor.index(), 1);
+            ledger.getMovements(cursor.partition(), query, forwardFailure(exchange, page -> {
+                if (page.entries().isEmpty() || page.newestIndex() != cursor.index()) {
+                    exchange.sendError(PaymentListing.INVALID_CURSOR);
+                } else {
+                    onValid.run();
+                }
+            }));
+        }
     }
 
     Consumer<Exchange> prepareStatus(ApiRequest request) {
         PublicKey merchant = request.requireMerchant();
         return limiter.limitAction(
-                merchant, exchange -> fetchProgress(exchange, progress -> sendStatus(exchange, merchant, progress)));
+                merchant,
+                exchange -> fetchProgress(ledger, exchange, progress -> sendStatus(exchange, merchant, progress)));
     }
 
     Consumer<Exchange> prepareReport(ApiRequest request) {
         PublicKey merchant = request.requireMerchant();
-        Parameters query = request.parseQuery("from_height", "to_height");
-        long fromHeight = query.getInteger("from_height", 1, Long.MAX_VALUE, 1);
-        long requestedHeight = query.getInteger("to_height", fromHeight, Long.MAX_VALUE, fromHeight);
+        Parameters query = request.parseQuery("from_height", "to_height", "from", "to", "time_zone");
+        String fromName = selectBound(query, "from");
+        String toName = selectBound(query, "to");
+        DateRange range = DateRange.parseQuery(parameters, query);
+        long fromHeight = query.getInteger("from_height", 1, range.toHeight(), range.fromHeight());
+        long toHeight = query.getInteger("to_height", fromHeight, Long.MAX_VALUE, range.toHeight());
+        long requiredHeight = query.hasField(toName) ? toHeight : fromHeight;
         return limiter.limitAction(
                 merchant,
-                exchange -> fetchProgress(exchange, progress -> {
+                exchange -> fetchProgress(ledger, exchange, progress -> {
                     long confirmedHeight = progress.confirmedHeight();
-                    boolean hasToHeight = query.hasField("to_height");
-                    if (requestedHeight > confirmedHeight) {
-                        String message = "batch %d is not confirmed; confirmed_height is %d"
-                                .formatted(requestedHeight, confirmedHeight);
-                        exchange.sendError(new ApiError(
-                                409, "batch_not_confirmed", message, hasToHeight ? "to_height" : "from_height", true));
+                    if (requiredHeight > confirmedHeight) {
+                        exchange.sendError(
+                                createUnconfirmedError(query.hasField(toName) ? toName : fromName, confirmedHeight));
                     } else {
-                        long toHeight = hasToHeight ? requestedHeight : confirmedHeight;
-                        new SettlementReport(exchange, parameters, ledger, merchant, fromHeight, toHeight).sendRows();
+                        new SettlementReport(
+                                        environment,
+                                        exchange,
+                                        reportNotes,
+                                        merchant,
+                                        fromHeight,
+                                        Math.min(toHeight, confirmedHeight))
+                                .sendRows();
                     }
                 }));
     }
 
-    private void fetchProgress(Exchange exchange, Consumer<PartitionStatus> callback) {
+    /** Returns the name under which the query gives a bound: as a date, or as a height. */
+    private static String selectBound(Parameters query, String dateName) {
+        String heightName = dateName + "_height";
+        if (query.hasField(dateName) && query.hasField(heightName)) {
+            throw ApiException.ofInvalidParameter(dateName, "cannot be combined with " + heightName);
+        }
+        return query.hasField(dateName) ? dateName : heightName;
+    }
+
+    private ApiError createUnconfirmedError(String param, long confirmedHeight) {
+        String message =
+                "the ledger has confirmed the batches up to %d, at %s; repeat the request later, or omit '%s' for a report up to that time"
+                        .formatted(
+                                confirmedHeight, SettlementReport.formatBatchTime(parameters, confirmedHeight), param);
+        return new ApiError(409, "batch_not_confirmed", message, param, true);
+    }
+
+    static void fetchProgress(LedgerClient ledger, Exchange exchange, Consumer<PartitionStatus> callback) {
         ledger.getStatus(LedgerRouting.COORDINATOR_PARTITION, forwardFailure(exchange, callback));
     }
 
@@ -114,6 +173,9 @@ final class AccountHandlers {
                 account.status().balance(),
                 account.getAvailableAmount(),
                 account.reservedAmount(),
+                account.reservedAmount() == 0
+                        ? null
+                        : SettlementReport.formatBatchTime(parameters, account.nextReleaseHeight()),
                 account.status().refundDebt(),
                 claims,
                 settlements.isReversalKeyRegistered(account.status()),

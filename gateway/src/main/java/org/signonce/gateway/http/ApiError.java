@@ -14,7 +14,12 @@ import org.signonce.runtime.rpc.CallResult;
  * @param retryable whether the same request may succeed later
  */
 record ApiError(
-        int status, String code, String message, @Nullable String param, boolean retryable) {
+        int status,
+        String code,
+        String message,
+        @Nullable String param,
+        boolean retryable,
+        @Nullable String allowedMethods) {
     static final ApiError UNAUTHENTICATED = new ApiError(
             401,
             "unauthenticated",
@@ -44,6 +49,10 @@ record ApiError(
     static final ApiError OVERLOADED = ofRefusal(RefusalCode.OVERLOADED);
     static final ApiError INTERNAL = new ApiError(500, "internal_error", "the gateway failed; see its log", null, true);
 
+    ApiError(int status, String code, String message, @Nullable String param, boolean retryable) {
+        this(status, code, message, param, retryable, null);
+    }
+
     static ApiError ofInvalidParameter(String param, String requirement) {
         return new ApiError(400, "invalid_parameter", param + " " + requirement, param, false);
     }
@@ -57,6 +66,18 @@ record ApiError(
             return ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED);
         }
         return new ApiError(503, "unavailable", "a ledger partition did not answer: " + failure.code(), null, true);
+    }
+
+    static ApiError ofLookupFailure(CallResult.Failure<?> failure) {
+        if (failure.code() == ErrorCode.FAILED_PRECONDITION) {
+            return new ApiError(409, "payment_id_ambiguous", failure.message(), "id", false);
+        }
+        return failure.code() == ErrorCode.NOT_FOUND ? PAYMENT_NOT_FOUND : ofLedgerFailure(failure);
+    }
+
+    static ApiError ofWrongMethod(String allowedMethods) {
+        return new ApiError(
+                405, "method_not_allowed", "this path allows " + allowedMethods, null, false, allowedMethods);
     }
 
     static ApiError ofRefusal(RefusalCode refusal) {

@@ -1,19 +1,31 @@
 package org.signonce.gateway.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Date;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.runtime.config.Json;
 
@@ -21,18 +33,47 @@ import org.signonce.runtime.config.Json;
 final class Exchange {
     static final String ADMIT_PERCENT_HEADER = "Signonce-Admit-Percent";
 
+    private static final ObjectMapper MAPPER = Json.getMapper()
+            .copy()
+            .registerModule(new SimpleModule()
+                    .addSerializer(Long.class, new ExactLongSerializer())
+                    .addSerializer(long.class, new ExactLongSerializer()));
+
+    private static volatile DateHeader dateHeader = new DateHeader(0, AsciiString.EMPTY_STRING);
+
+    private record DateHeader(long epochSecond, AsciiString value) {}
+
+    /** Writes an integer that a JSON parser could round as a decimal string. */
+    private static final class ExactLongSerializer extends JsonSerializer<Long> {
+        @Override
+        public void serialize(Long value, JsonGenerator generator, SerializerProvider provider) throws IOException {
+            if (value > Parameters.MAX_EXACT_INTEGER) {
+                generator.writeString(value.toString());
+            } else {
+                generator.writeNumber(value);
+            }
+        }
+    }
+
     private final Channel channel;
     private final HttpConnection connection;
-    private final boolean keepsAlive;
+    private boolean keepsAlive;
     private final long arrivalNanos;
     private int admitPercent = AdvisedOutcomes.ADMIT_ALL;
     private boolean isStreaming;
+    private boolean isHead;
+    private HttpVersion requestVersion = HttpVersion.HTTP_1_1;
 
     Exchange(Channel channel, HttpConnection connection, long arrivalNanos, boolean keepsAlive) {
         this.arrivalNanos = arrivalNanos;
         this.channel = channel;
         this.connection = connection;
         this.keepsAlive = keepsAlive;
+    }
+
+    void adaptToRequest(HttpRequest request) {
+        isHead = request.method().equals(HttpMethod.HEAD);
+        requestVersion = request.protocolVersion();
     }
 
     boolean isOpen() {
@@ -80,14 +121,19 @@ final class Exchange {
     void startStream(String contentType) {
         isStreaming = true;
         var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        HttpUtil.setTransferEncodingChunked(response, true);
+        // HTTP/1.0 has no chunks, so the end of the connection ends the body.
+        boolean isChunked = requestVersion.minorVersion() > 0;
+        keepsAlive &= isChunked;
+        HttpUtil.setTransferEncodingChunked(response, isChunked);
         setHeaders(response, contentType);
-        writeMessage(response, () -> {});
+        writeMessage(response, isHead ? this::endStream : () -> {});
     }
 
-    /** Runs {@code onWritten} in a later task, once the socket has taken the chunk. It never runs after a failure. */
+    /** Runs {@code onWritten} in a later task, once the socket has taken the chunk. It never runs after a failure, or for HEAD. */
     void sendChunk(byte[] chunk, Runnable onWritten) {
-        writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), onWritten);
+        if (!isHead) {
+            writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), onWritten);
+        }
     }
 
     void endStream() {
@@ -101,7 +147,7 @@ final class Exchange {
 
     static byte[] encodeJson(Object value) {
         try {
-            return Json.getMapper().writeValueAsBytes(value);
+            return MAPPER.writeValueAsBytes(value);
         } catch (JsonProcessingException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -109,6 +155,7 @@ final class Exchange {
 
     private void setHeaders(HttpResponse response, String contentType) {
         response.headers()
+                .set(HttpHeaderNames.DATE, formatDate(connection.getWallMillis() / 1000))
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
         if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
@@ -120,8 +167,18 @@ final class Exchange {
                 response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
             }
         }
-        HttpUtil.setKeepAlive(response, keepsAlive);
+        HttpUtil.setKeepAlive(response.headers(), keepsAlive ? requestVersion : HttpVersion.HTTP_1_1, keepsAlive);
         connection.countResponse(response.status().code());
+    }
+
+    private static AsciiString formatDate(long epochSecond) {
+        DateHeader header = dateHeader;
+        if (header.epochSecond() != epochSecond) {
+            header = new DateHeader(
+                    epochSecond, AsciiString.of(DateFormatter.format(Date.from(Instant.ofEpochSecond(epochSecond)))));
+            dateHeader = header;
+        }
+        return header.value();
     }
 
     private void finishResponse() {

@@ -119,6 +119,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return id;
     }
 
+    long getWallMillis() {
+        return environment.getWallMillis();
+    }
+
     boolean isExpired() {
         return environment.getMonotonicMillis() >= deadlineMillis;
     }
@@ -214,8 +218,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void beginRequest(HttpRequest head) {
-        if (!head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
-            throw new ApiException(ApiError.ofMalformedRequest("the protocol version must be HTTP/1.1"));
+        if (head.protocolVersion().majorVersion() != 1) {
+            throw new ApiException(ApiError.ofMalformedRequest("the protocol version must be HTTP/1.1 or HTTP/1.0"));
+        }
+        if (head.protocolVersion().minorVersion() > 0 && !head.headers().contains(HttpHeaderNames.HOST)) {
+            throw new ApiException(ApiError.ofMalformedRequest("an HTTP/1.1 request needs a Host header"));
         }
         GatewayCredential credential =
                 server.authenticate(channel, head.headers().get(HttpHeaderNames.AUTHORIZATION));
@@ -255,6 +262,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 this,
                 arrivalNanos,
                 HttpUtil.isKeepAlive(current.request().head()));
+        exchange.adaptToRequest(current.request().head());
         try {
             Consumer<Exchange> action = current.handler().prepareAction(current.request());
             environment.execute(() -> action.accept(exchange));

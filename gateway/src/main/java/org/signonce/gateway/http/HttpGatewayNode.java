@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.GatewayNode;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.crypto.NetworkId;
@@ -19,8 +20,14 @@ import org.signonce.runtime.production.ProductionEnvironment;
 
 /** A gateway that also serves the HTTP API, which {@code docs/openapi.yaml} specifies. */
 public final class HttpGatewayNode implements Node {
-    /** Covers a ledger partition's brief overload, so that a long report is not aborted by it. */
+    /** Covers a ledger partition's brief overload. */
     private static final Duration LEDGER_RETRY_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Covers the restart of a ledger node. */
+    private static final Duration REPORT_RETRY_TIMEOUT = Duration.ofSeconds(90);
+
+    private static final int MAX_QUERIES = 32;
+    private static final int MAX_QUERIES_PER_MERCHANT = 4;
 
     private final ProductionEnvironment environment;
     private final GatewayNode gateway;
@@ -72,10 +79,14 @@ public final class HttpGatewayNode implements Node {
     private Router createRouter() {
         NetworkId networkId = directory.parameters().networkId();
         SettlementService settlements = gateway.getSettlementService();
-        var submissions = new SubmissionHandlers(networkId, gateway.getPaymentService());
-        var payments = new SettlementHandlers(networkId, settlements);
+        LedgerClient ledger = gateway.createLedgerClient(environment, LEDGER_RETRY_TIMEOUT);
+        var notes = new MerchantNotes(ledger, settlements);
+        var limiter = new MerchantLimiter(MAX_QUERIES, MAX_QUERIES_PER_MERCHANT);
+        var submissions = new SubmissionHandlers(environment, networkId, gateway.getPaymentService(), settlements);
+        var payments = new SettlementHandlers(networkId, notes);
         var accounts = new AccountHandlers(
-                directory.parameters(), gateway.createLedgerClient(environment, LEDGER_RETRY_TIMEOUT), settlements);
+                environment, notes, gateway.createLedgerClient(environment, REPORT_RETRY_TIMEOUT), limiter);
+        var payouts = new PayoutHandler(environment, networkId, ledger, notes, limiter);
         return new Router()
                 .addRoute(HttpMethod.POST, "/v1/payments", submissions::preparePayment)
                 .addRoute(HttpMethod.POST, "/v1/payment-batches", submissions::prepareBatch)
@@ -86,6 +97,10 @@ public final class HttpGatewayNode implements Node {
                 .addRoute(HttpMethod.POST, "/v1/reversal-batches", payments::prepareReversalBatch)
                 .addRoute(HttpMethod.GET, "/v1/settlement", accounts::prepareStatus)
                 .addRoute(HttpMethod.GET, "/v1/settlement/report", accounts::prepareReport)
+                .addRoute(HttpMethod.GET, "/v1/events", new EventFeed(environment, ledger, notes, limiter)::prepareRead)
+                .addRoute(HttpMethod.POST, "/v1/order-references", payments::prepareOrderReference)
+                .addRoute(HttpMethod.POST, "/v1/payouts", payouts::preparePayout)
+                .addRoute(HttpMethod.GET, "/v1/committees", new CommitteeHandler(ledger, limiter)::prepareList)
                 .addRoute(
                         HttpMethod.GET,
                         "/v1/evidence",

@@ -4,15 +4,21 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.signonce.protocol.Arguments;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.runtime.config.Json;
 
 /** The fields of a JSON object or a query string. An unknown or invalid one causes an {@link ApiException}. */
 final class Parameters {
+    /** The largest integer that every JSON parser reads exactly. */
+    static final long MAX_EXACT_INTEGER = (1L << 53) - 1;
+
+    private static final int MAX_TEXT_LENGTH = 255;
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,18}");
 
     private final JsonNode fields;
@@ -76,6 +82,21 @@ final class Parameters {
 
     long getInteger(String name, long min, long max, long defaultValue) {
         return hasField(name) ? getInteger(name, min, max) : defaultValue;
+    }
+
+    long getAmount() {
+        return getInteger("amount", 1, MAX_EXACT_INTEGER);
+    }
+
+    /** Returns a text of the merchant's choice. */
+    String getText(String name) {
+        return parseString(name, text -> {
+            Arguments.requireInRange("its length", text.codePointCount(0, text.length()), 1, MAX_TEXT_LENGTH);
+            if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+                throw new IllegalArgumentException("it has an unpaired surrogate");
+            }
+            return text;
+        });
     }
 
     /** Applies {@code parser}, which rejects a value with an IllegalArgumentException or a DecodeException. */

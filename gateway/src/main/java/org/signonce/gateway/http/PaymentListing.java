@@ -3,44 +3,43 @@ package org.signonce.gateway.http;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.MovementReader;
-import org.signonce.gateway.settlement.SettlementService;
-import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.gateway.GatewayCredential;
-import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.api.ledger.SpendDetails;
+import org.signonce.protocol.crypto.PublicKey;
 
 /** Collects one page of a merchant's payments from its account's movements, and adds each payment's status. */
 final class PaymentListing {
+    static final ApiError INVALID_CURSOR =
+            ApiError.ofInvalidParameter("cursor", "must be the next_cursor of an earlier page");
+
     /** Bounds the movements of other kinds that one request skips. */
     private static final int MAX_SKIPPED_MOVEMENTS = 256;
 
     private static final Pattern CURSOR = Pattern.compile("([0-9]{1,18})-([0-9]{1,9})-([0-9]{1,18})");
 
     private final Exchange exchange;
-    private final GatewayCredential credential;
-    private final SettlementService settlements;
+    private final PublicKey merchant;
+    private final MerchantNotes notes;
     private final MovementReader reader;
     private final int limit;
-    private final List<StatusRequest> found = new ArrayList<>();
+    private final List<Spend> found = new ArrayList<>();
     private MovementReader.@Nullable Position lastPosition;
     private int skippedCount;
 
     private record PaymentPage(
             List<PaymentView> payments, @Nullable String nextCursor) {}
 
-    PaymentListing(
-            Exchange exchange,
-            GatewayCredential credential,
-            SettlementService settlements,
-            MovementReader reader,
-            int limit) {
+    PaymentListing(Exchange exchange, PublicKey merchant, MerchantNotes notes, MovementReader reader, int limit) {
         this.exchange = exchange;
-        this.credential = credential;
-        this.settlements = settlements;
+        this.merchant = merchant;
+        this.notes = notes;
         this.reader = reader;
         this.limit = limit;
     }
@@ -70,7 +69,7 @@ final class PaymentListing {
             if (spend == null) {
                 skippedCount++;
             } else {
-                found.add(new StatusRequest(credential, spend));
+                found.add(spend);
             }
         }
         if (items.isEmpty()) {
@@ -81,17 +80,15 @@ final class PaymentListing {
     }
 
     private void sendPage(@Nullable String nextCursor) {
-        settlements.getPaymentStatuses(found, outcomes -> {
-            List<PaymentView> payments = new ArrayList<>();
-            for (int index = 0; index < outcomes.size(); index++) {
-                RefusalCode refusal = outcomes.get(index).refusal();
-                if (refusal != null) {
-                    exchange.sendError(ApiError.ofRefusal(refusal));
-                    return;
-                }
-                payments.add(PaymentView.ofStatus(found.get(index).spend(), outcomes.get(index)));
-            }
-            exchange.sendJson(new PaymentPage(payments, nextCursor));
-        });
+        NetworkParameters parameters = notes.ledger().getRouting().directory().parameters();
+        Consumer<List<SpendDetails>> onDetails =
+                details -> notes.fetchTexts(exchange, merchant, found, List.of(), texts -> {
+                    List<PaymentView> payments = IntStream.range(0, found.size())
+                            .mapToObj(index -> PaymentView.ofDetails(
+                                    parameters, found.get(index), details.get(index), texts, null))
+                            .toList();
+                    exchange.sendJson(new PaymentPage(payments, nextCursor));
+                });
+        notes.ledger().getSpendDetails(found, AccountHandlers.forwardFailure(exchange, onDetails));
     }
 }

@@ -1,10 +1,15 @@
 package org.signonce.gateway.http;
 
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.settlement.SettlementService;
+import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
@@ -12,7 +17,7 @@ import org.signonce.protocol.crypto.NetworkId;
 
 /**
  * The JSON form of a payment. Its {@code id} is the encoded spend, so any gateway can act on it without an index.
- * The last three amounts are those of {@link SettlementOutcome}, and are absent from the answer to a submission.
+ * The three optional amounts are those of {@link SettlementOutcome}, and are absent from the answer to a submission.
  */
 record PaymentView(
         String id,
@@ -22,17 +27,25 @@ record PaymentView(
         String status,
         @Nullable Long paidAmount,
         @Nullable Long refundedAmount,
-        @Nullable Long owedAmount) {
-    private static final String ID_PREFIX = "pay_";
+        @Nullable Long owedAmount,
+        @Nullable String orderReference,
+        @Nullable Long height,
+        @Nullable String ledgerTime,
+        @Nullable List<EventView> events) {
+    static final String ID_PREFIX = "pay_";
     private static final Codec<Spend> SPEND_CODEC = Codec.of(Spend::readFrom);
 
-    static PaymentView ofAccepted(Spend spend) {
+    static PaymentView ofAccepted(Spend spend, @Nullable String orderReference) {
         return new PaymentView(
                 formatId(spend),
                 spend.id(),
                 spend.paymentId().toString(),
                 spend.amount(),
                 "accepted",
+                null,
+                null,
+                null,
+                orderReference,
                 null,
                 null,
                 null);
@@ -47,7 +60,37 @@ record PaymentView(
                 formatState(outcome),
                 outcome.paidAmount(),
                 outcome.refundedAmount(),
-                outcome.owedAmount());
+                outcome.owedAmount(),
+                null,
+                null,
+                null,
+                null);
+    }
+
+    /** The height is that of the certificate, or else of the reversal. */
+    static PaymentView ofDetails(
+            NetworkParameters parameters,
+            Spend spend,
+            SpendDetails details,
+            MerchantNotes.Texts texts,
+            @Nullable List<EventView> events) {
+        PaymentView view = ofStatus(spend, SettlementService.translateDetails(details));
+        Decision decision = details.status().certificate() != null
+                ? details.status().certificate()
+                : details.status().reversal();
+        return new PaymentView(
+                view.id,
+                view.spendId,
+                view.paymentId,
+                view.amount,
+                view.status,
+                view.paidAmount,
+                view.refundedAmount,
+                view.owedAmount,
+                texts.findOrderReference(spend),
+                decision == null ? null : decision.height(),
+                decision == null ? null : SettlementReport.formatBatchTime(parameters, decision.height()),
+                events);
     }
 
     static String formatId(Spend spend) {

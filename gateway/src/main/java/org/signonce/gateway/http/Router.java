@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Maps a method and a path to a handler. */
 final class Router {
+    private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/]*");
+
     /**
      * Validates a request and returns the action that answers it. An exception during validation fails only the request.
      * The action runs as a task of the node, so an exception there halts the node like any violated invariant.
@@ -30,12 +33,24 @@ final class Router {
         return this;
     }
 
-    Match matchRoute(HttpMethod method, String path) {
+    /** Treats HEAD as GET, and an absolute-form {@code target} as its path. */
+    Match matchRoute(HttpMethod method, String target) {
+        String path = target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("");
+        HttpMethod routedMethod = method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method;
         for (Route route : routes) {
             Matcher matcher = route.path().matcher(path);
-            if (route.method().equals(method) && matcher.matches()) {
+            if (route.method().equals(routedMethod) && matcher.matches()) {
                 return new Match(route.handler(), matcher.groupCount() == 0 ? "" : matcher.group(1));
             }
+        }
+        String allowedMethods = routes.stream()
+                .filter(route -> route.path().matcher(path).matches())
+                .map(route -> route.method().equals(HttpMethod.GET)
+                        ? "GET, HEAD"
+                        : route.method().name())
+                .collect(Collectors.joining(", "));
+        if (!allowedMethods.isEmpty()) {
+            throw new ApiException(ApiError.ofWrongMethod(allowedMethods));
         }
         throw new ApiException(new ApiError(
                 404, "route_not_found", "the API has no operation %s %s".formatted(method, path), null, false));

@@ -8,44 +8,122 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.gateway.settlement.SettlementService;
-import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
-import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.rpc.CallResult;
 
 /** Looks up, reverses and refunds single payments. */
 final class SettlementHandlers {
     private static final Domain REFUND_ID_DOMAIN = new Domain("gateway/refund-id");
-    private static final int MAX_REFUND_ID_LENGTH = 255;
+    private static final ApiError REFERENCE_EXISTS = new ApiError(
+            409,
+            "order_reference_exists",
+            "this payment_id has another order_reference, which cannot be changed",
+            MerchantNotes.ORDER_REFERENCE,
+            false);
+    private static final int MAX_LOOKUPS = 1024;
     private static final List<String> REVERSAL_FIELDS = List.of("payment", "payment_id");
 
     private final NetworkId networkId;
     private final SettlementService settlements;
+    private final MerchantNotes notes;
+    private final MerchantLimiter lookupLimiter = new MerchantLimiter(MAX_LOOKUPS, MAX_LOOKUPS / 2);
+
+    @FunctionalInterface
+    private interface PaymentAction {
+        void run(Exchange exchange, Spend spend, List<PaymentEvent> events);
+    }
 
     private record RefundView(
             String refundId, Hash spendId, long amount, String status, long refundedAmount, long owedAmount) {}
 
-    SettlementHandlers(NetworkId networkId, SettlementService settlements) {
+    SettlementHandlers(NetworkId networkId, MerchantNotes notes) {
         this.networkId = networkId;
-        this.settlements = settlements;
+        this.notes = notes;
+        settlements = notes.settlements();
     }
 
     Consumer<Exchange> prepareLookup(ApiRequest request) {
-        Spend spend = PaymentView.parseId(networkId, request.pathId());
-        var query = new StatusRequest(request.credential(), spend);
-        return exchange -> settlements.getPaymentStatuses(
-                List.of(query),
-                outcomes ->
-                        sendOutcome(exchange, outcomes.getFirst(), outcome -> PaymentView.ofStatus(spend, outcome)));
+        return lookupLimiter.limitAction(
+                request.credential().merchant(), resolvePayment(request, (exchange, spend, events) -> {
+                    if (settlements.isVisible(request.credential(), spend)) {
+                        notes.ledger()
+                                .getSpendDetails(
+                                        spend,
+                                        AccountHandlers.forwardFailure(
+                                                exchange, details -> sendPayment(exchange, spend, details, events)));
+                    } else {
+                        exchange.sendError(ApiError.PAYMENT_NOT_FOUND);
+                    }
+                }));
+    }
+
+    private void sendPayment(Exchange exchange, Spend spend, SpendDetails details, List<PaymentEvent> events) {
+        LedgerRouting routing = notes.ledger().getRouting();
+        notes.fetchTexts(exchange, spend.payee().key(), List.of(spend), events, texts -> {
+            List<EventView> views = events.isEmpty()
+                    ? null
+                    : events.stream()
+                            .map(event -> EventView.of(routing, event, texts))
+                            .toList();
+            sendOutcome(
+                    exchange,
+                    SettlementService.translateDetails(details),
+                    _ -> PaymentView.ofDetails(routing.directory().parameters(), spend, details, texts, views));
+        });
+    }
+
+    /** An {@code id} holds its spend, and has no events because it needs no index. The ledger resolves the other two IDs. */
+    private Consumer<Exchange> resolvePayment(ApiRequest request, PaymentAction action) {
+        if (request.pathId().startsWith(PaymentView.ID_PREFIX)) {
+            Spend spend = PaymentView.parseId(networkId, request.pathId());
+            return exchange -> action.run(exchange, spend, List.of());
+        }
+        PaymentQuery query;
+        try {
+            query = PaymentQuery.parseId(request.credential().merchant(), request.pathId());
+        } catch (IllegalArgumentException exception) {
+            throw ApiException.ofInvalidParameter("id", "is invalid: " + exception.getMessage());
+        }
+        return exchange -> settlements.findPayment(request.credential(), query, result -> {
+            switch (result) {
+                case CallResult.Success<PaymentHistory>(PaymentHistory found) ->
+                    action.run(exchange, found.getSpend(), found.events());
+                case CallResult.Failure<PaymentHistory> failure ->
+                    exchange.sendError(ApiError.ofLookupFailure(failure));
+            }
+        });
+    }
+
+    Consumer<Exchange> prepareOrderReference(ApiRequest request) {
+        Parameters fields = request.parseBody(List.of("payment_id", MerchantNotes.ORDER_REFERENCE));
+        PaymentId paymentId = fields.parseString("payment_id", PaymentId::parse);
+        if (!request.credential().isMerchantWide() && request.credential().terminalId() != paymentId.terminalId()) {
+            throw new ApiException(ApiError.MERCHANT_KEY_REQUIRED);
+        }
+        var note = new Operation.AddNote(
+                request.credential().merchant(),
+                MerchantNotes.createTapSubject(paymentId),
+                fields.getText(MerchantNotes.ORDER_REFERENCE));
+        var view = Map.of("payment_id", paymentId.toString(), MerchantNotes.ORDER_REFERENCE, note.text());
+        return exchange -> notes.storeNote(exchange, note, REFERENCE_EXISTS, () -> exchange.sendJson(view));
     }
 
     /** Takes the wallet's bytes instead of an ID, because a terminal must also reverse a payment that got no response. */
@@ -92,29 +170,33 @@ final class SettlementHandlers {
     }
 
     Consumer<Exchange> prepareRefund(ApiRequest request) {
-        request.requireMerchant();
-        Spend spend = PaymentView.parseId(networkId, request.pathId());
+        PublicKey merchant = request.requireMerchant();
         Parameters fields = request.parseBody(List.of("refund_id", "amount"));
-        String refundId = fields.parseString("refund_id", text -> {
-            Arguments.requireInRange("its length", text.codePointCount(0, text.length()), 1, MAX_REFUND_ID_LENGTH);
-            if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
-                throw new IllegalArgumentException("it has an unpaired surrogate");
-            }
-            return text;
-        });
+        String refundId = fields.getText("refund_id");
+        long amount = fields.getAmount();
         long nonce = networkId
                 .hash(REFUND_ID_DOMAIN, refundId.getBytes(StandardCharsets.UTF_8))
                 .word0();
-        var refund =
-                new RefundRequest(request.credential(), spend, nonce, fields.getInteger("amount", 1, Long.MAX_VALUE));
-        return exchange -> settlements.refundPayments(
+        var note = new Operation.AddNote(merchant, MerchantNotes.createRefundSubject(nonce), refundId);
+        return resolvePayment(request, (exchange, spend, _) -> {
+            var refund = new RefundRequest(request.credential(), spend, nonce, amount);
+            notes.storeNote(
+                    exchange,
+                    note,
+                    ApiError.ofRefusal(RefusalCode.REFUND_ID_REUSED),
+                    () -> submitRefund(exchange, refundId, refund));
+        });
+    }
+
+    private void submitRefund(Exchange exchange, String refundId, RefundRequest refund) {
+        settlements.refundPayments(
                 List.of(refund),
                 outcomes -> sendOutcome(
                         exchange,
                         outcomes.getFirst(),
                         outcome -> new RefundView(
                                 refundId,
-                                spend.id(),
+                                refund.spend().id(),
                                 refund.amount(),
                                 PaymentView.formatState(outcome),
                                 outcome.refundedAmount(),

@@ -10,30 +10,51 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.MovementReader;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.MovementQuery;
+import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
 
 /**
  * Streams an account's movements in a range of confirmed batches as CSV, newest first, between its closing and opening
  * balances. It reads from the ledger only as fast as the client reads.
  *
- * <p>Every text cell is quoted, and is a name from this code or an encoded identifier. None holds text that a payer or
- * merchant chose, so none can start a spreadsheet formula.
+ * <p>Every text cell is quoted. A merchant's text that a spreadsheet would read as a formula gets a leading apostrophe.
  */
 final class SettlementReport {
     private static final ObjectWriter ROW_WRITER = CsvMapper.builder()
             .enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS)
             .build()
             .writer(CsvSchema.emptySchema().withLineSeparator("\r\n"));
-    private static final List<Object> HEADER =
-            List.of("type", "height", "ledger_time", "amount", "balance", "reference", "payment_id", "id");
+    private static final List<Object> HEADER = List.of(
+            "type",
+            "height",
+            "ledger_time",
+            "amount",
+            "balance",
+            "reference",
+            "payment_id",
+            "id",
+            "order_reference",
+            "cause",
+            "refund_id");
+    private static final Pattern FORMULA_START = Pattern.compile("[-=+@'\\s]");
 
+    private final Environment environment;
     private final Exchange exchange;
+    private final MerchantNotes notes;
+    private final PublicKey merchant;
+    private final RepaymentMatcher repayments;
     private final NetworkParameters parameters;
     private final MovementReader reader;
     private final long fromHeight;
@@ -44,14 +65,19 @@ final class SettlementReport {
     private long balance;
 
     SettlementReport(
+            Environment environment,
             Exchange exchange,
-            NetworkParameters parameters,
-            LedgerClient ledger,
+            MerchantNotes notes,
             PublicKey merchant,
             long fromHeight,
             long toHeight) {
+        LedgerClient ledger = notes.ledger();
+        this.environment = environment;
         this.exchange = exchange;
-        this.parameters = parameters;
+        this.notes = notes;
+        this.merchant = merchant;
+        parameters = ledger.getRouting().directory().parameters();
+        repayments = new RepaymentMatcher(ledger.getMerchantQueries(), merchant);
         this.fromHeight = fromHeight;
         this.toHeight = toHeight;
         reader = new MovementReader(
@@ -71,35 +97,57 @@ final class SettlementReport {
     }
 
     private void sendMovements(List<MovementReader.Item> items) {
-        List<List<Object>> rows = new ArrayList<>();
+        List<Spend> spends = items.stream()
+                .map(item -> item.movement().spend())
+                .filter(Objects::nonNull)
+                .toList();
+        repayments.findCauses(exchange, items, causes -> {
+            Consumer<MerchantNotes.Texts> onTexts = texts -> environment.offload(
+                    () -> formatRows(items, causes, texts), chunk -> sendChunk(chunk, items.isEmpty()));
+            notes.fetchTexts(exchange, merchant, spends, causes.values(), onTexts);
+        });
+    }
+
+    private void sendChunk(byte[] chunk, boolean isLast) {
         if (!hasStarted) {
             hasStarted = true;
-            balance = reader.getStartBalance();
             exchange.startStream("text/csv; charset=utf-8");
+        }
+        exchange.sendChunk(chunk, isLast ? exchange::endStream : this::sendRows);
+    }
+
+    /** Runs off the event loop, which does not use this report meanwhile. */
+    private byte[] formatRows(
+            List<MovementReader.Item> items,
+            Map<MovementReader.Position, PaymentEvent> causes,
+            MerchantNotes.Texts texts) {
+        List<List<Object>> rows = new ArrayList<>();
+        if (!hasStarted) {
+            balance = reader.getStartBalance();
             rows.add(HEADER);
             rows.add(createBalanceRow("closing_balance", toHeight));
         }
         for (MovementReader.Item item : items) {
-            rows.add(createMovementRow(item.position().height(), item.movement()));
+            rows.add(createMovementRow(item.position().height(), item.movement(), causes.get(item.position()), texts));
             balance -= item.movement().getSignedAmount();
         }
         if (items.isEmpty()) {
             rows.add(createBalanceRow("opening_balance", fromHeight - 1));
         }
         try {
-            exchange.sendChunk(
-                    ROW_WRITER.writeValueAsBytes(rows), items.isEmpty() ? exchange::endStream : this::sendRows);
+            return ROW_WRITER.writeValueAsBytes(rows);
         } catch (JsonProcessingException exception) {
             throw new UncheckedIOException(exception);
         }
     }
 
     private List<Object> createBalanceRow(String type, long height) {
-        return List.of(type, height, formatBatchTime(parameters, height), 0, balance, "", "", "");
+        return List.of(type, height, formatBatchTime(parameters, height), 0, balance, "", "", "", "", "", "");
     }
 
-    private List<Object> createMovementRow(long height, AccountMovement movement) {
-        Spend spend = movement.spend();
+    private List<Object> createMovementRow(
+            long height, AccountMovement movement, @Nullable PaymentEvent cause, MerchantNotes.Texts texts) {
+        Spend spend = cause == null ? movement.spend() : cause.spend();
         return List.of(
                 movement.kind().name().toLowerCase(Locale.ROOT),
                 height,
@@ -108,6 +156,13 @@ final class SettlementReport {
                 balance,
                 movement.reference().toString(),
                 spend == null ? "" : spend.paymentId().toString(),
-                spend == null ? "" : PaymentView.formatId(spend));
+                spend == null ? "" : PaymentView.formatId(spend),
+                spend == null ? "" : escapeText(texts.findOrderReference(spend)),
+                cause == null ? "" : cause.kind() == PaymentEvent.Kind.REFUNDED ? "refund" : "reversal",
+                cause == null ? "" : escapeText(texts.findRefundId(cause)));
+    }
+
+    private static String escapeText(@Nullable String text) {
+        return text == null ? "" : FORMULA_START.matcher(text).lookingAt() ? "'" + text : text;
     }
 }

@@ -2,15 +2,19 @@ package org.signonce.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
@@ -20,7 +24,12 @@ import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
 
 /** Submits payments, singly or in batches. */
 final class SubmissionHandlers {
@@ -29,9 +38,17 @@ final class SubmissionHandlers {
     private static final int MAX_TIMEOUT_MILLIS = 10_000;
     private static final List<String> FIELDS =
             List.of("payment", "payment_id", "amount", "timeout_millis", "extra_votes");
+    private static final List<String> SINGLE_FIELDS = Stream.concat(
+                    FIELDS.stream(), Stream.of(MerchantNotes.ORDER_REFERENCE))
+            .toList();
+
+    /** How long an acceptance waits for the ledger to store its order reference. */
+    private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(1);
 
     private final NetworkId networkId;
     private final PaymentService payments;
+    private final Environment environment;
+    private final SettlementService settlements;
 
     private sealed interface SubmissionResult {
         record Accepted(PaymentView payment) implements SubmissionResult {}
@@ -46,7 +63,10 @@ final class SubmissionHandlers {
         }
     }
 
-    SubmissionHandlers(NetworkId networkId, PaymentService payments) {
+    SubmissionHandlers(
+            Environment environment, NetworkId networkId, PaymentService payments, SettlementService settlements) {
+        this.environment = environment;
+        this.settlements = settlements;
         this.networkId = networkId;
         this.payments = payments;
     }
@@ -80,12 +100,41 @@ final class SubmissionHandlers {
 
     Consumer<Exchange> preparePayment(ApiRequest request) {
         int followedPercent = parseFollowedPercent(request);
-        PaymentRequest payment = parseSubmission(request.credential(), request.parseBody(FIELDS));
+        Parameters fields = request.parseBody(SINGLE_FIELDS);
+        PaymentRequest payment = parseSubmission(request.credential(), fields);
+        String reference =
+                fields.hasField(MerchantNotes.ORDER_REFERENCE) ? fields.getText(MerchantNotes.ORDER_REFERENCE) : null;
         return exchange -> submitPayment(exchange, followedPercent, payment, result -> {
             switch (result) {
-                case SubmissionResult.Accepted(PaymentView view) -> exchange.sendJson(view);
+                case SubmissionResult.Accepted(PaymentView view) -> {
+                    if (reference == null) {
+                        exchange.sendJson(view);
+                    } else {
+                        storeReference(exchange, payment, reference);
+                    }
+                }
                 case SubmissionResult.Failed(ApiError error) -> exchange.sendError(error);
             }
+        });
+    }
+
+    /** Sends the acceptance within half of the payment's timeout, and with {@code reference} only if the ledger has stored it. */
+    private void storeReference(Exchange exchange, PaymentRequest payment, String reference) {
+        Spend spend = payment.payment().spend();
+        var isStored = new CompletableFuture<Boolean>();
+        var _ = isStored.thenAccept(
+                stored -> exchange.sendJson(PaymentView.ofAccepted(spend, stored ? reference : null)));
+        long remainingNanos =
+                exchange.getArrivalNanos() + payment.timeoutMillis() * 500_000L - environment.getMonotonicNanos();
+        Cancellable timer = environment.schedule(
+                Duration.ofNanos(Math.clamp(remainingNanos, 0, REFERENCE_TIMEOUT.toNanos())),
+                () -> isStored.complete(false));
+        var note = new Operation.AddNote(
+                spend.payee().key(), MerchantNotes.createTapSubject(spend.paymentId()), reference);
+        settlements.addNote(note, result -> {
+            timer.cancel();
+            isStored.complete(result instanceof CallResult.Success<Decision>(Decision decision)
+                    && !decision.outcome().isRefusal());
         });
     }
 
@@ -127,7 +176,7 @@ final class SubmissionHandlers {
         var request = new PaymentRequest(
                 credential,
                 payment,
-                fields.getInteger("amount", 1, Long.MAX_VALUE),
+                fields.getAmount(),
                 (int) fields.getInteger("timeout_millis", 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS),
                 (int) fields.getInteger("extra_votes", 0, Committee.MAX_SIZE, 0),
                 /* includeCertificate= */ false);
@@ -150,7 +199,7 @@ final class SubmissionHandlers {
 
     private static SubmissionResult translateOutcome(Spend spend, PaymentOutcome outcome) {
         return switch (outcome.status()) {
-            case ACCEPTED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend));
+            case ACCEPTED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend, null));
             case REFUSED -> new SubmissionResult.Failed(ApiError.ofRefusal(Objects.requireNonNull(outcome.refusal())));
             case TIMED_OUT -> new SubmissionResult.Failed(ApiError.TIMED_OUT);
             case PENDING, IN_PROGRESS -> new SubmissionResult.Failed(ApiError.PENDING);

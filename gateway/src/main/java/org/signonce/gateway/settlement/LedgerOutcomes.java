@@ -79,10 +79,16 @@ final class LedgerOutcomes {
                 || outcome.state() == SettlementOutcome.State.REFUND_OWED;
     }
 
-    /** Combines a decision that {@link #ordersRepayment} with the result of a later status query. */
+    /** Combines a decision that {@link #ordersRepayment}, or is {@code NOT_SETTLED}, with the result of a later status query. */
     static SettlementOutcome addAmounts(SettlementOutcome decided, SettlementOutcome status) {
         if (status.refusal() != null) {
             return status;
+        }
+        if (decided.refusal() == RefusalCode.NOT_SETTLED) {
+            // A voided payment never pays, so repeating its refund cannot succeed.
+            return status.state() == SettlementOutcome.State.VOIDED
+                    ? SettlementOutcome.ofRefusal(RefusalCode.REFUND_LIMIT_EXCEEDED)
+                    : decided;
         }
         boolean isFundedRefund = decided.state() == SettlementOutcome.State.REFUND_OWED && status.owedAmount() == 0;
         return status.withState(isFundedRefund ? SettlementOutcome.State.REFUNDED : decided.state());

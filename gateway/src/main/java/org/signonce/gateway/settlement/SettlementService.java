@@ -24,9 +24,11 @@ import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
@@ -118,8 +120,7 @@ public final class SettlementService {
 
     private CallResult<PaymentHistory> selectPayment(GatewayCredential credential, List<PaymentHistory> found) {
         List<PaymentHistory> visible = found.stream()
-                .filter(payment ->
-                        !(authorizer.checkPayee(credential, payment.getSpend()) instanceof Validation.Refused))
+                .filter(payment -> isVisible(credential, payment.getSpend()))
                 .toList();
         if (visible.isEmpty()) {
             return new CallResult.Failure<>(
@@ -134,6 +135,28 @@ public final class SettlementService {
                                     visible.get(1).getSpend().id()));
         }
         return new CallResult.Success<>(visible.getFirst());
+    }
+
+    /** Signs {@code note} off the event loop, and passes the ledger's decision to {@code callback}. */
+    public void addNote(Operation.AddNote note, Consumer<CallResult<Decision>> callback) {
+        if (!openRequests.tryAcquire(note.account(), MAX_OPEN_REQUESTS)) {
+            callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, RefusalCode.OVERLOADED.getDescription()));
+            return;
+        }
+        environment.offload(
+                () -> SignedOperation.sign(networkId, note, 0, reversalKey.get()),
+                signed -> ledger.submitOperation(signed, result -> {
+                    openRequests.release(note.account());
+                    callback.accept(result);
+                }));
+    }
+
+    public boolean isVisible(GatewayCredential credential, Spend spend) {
+        return !(authorizer.checkPayee(credential, spend) instanceof Validation.Refused);
+    }
+
+    public static SettlementOutcome translateDetails(SpendDetails details) {
+        return LedgerOutcomes.fromDetails(details);
     }
 
     /** Returns whether this gateway can reverse and refund the payments to {@code account}. */
@@ -182,7 +205,8 @@ public final class SettlementService {
                         result -> fetchAmounts(
                                 spends,
                                 LedgerOutcomes.translateResult(result, requests.size(), LedgerOutcomes::fromDecision),
-                                LedgerOutcomes::ordersRepayment,
+                                outcome -> LedgerOutcomes.ordersRepayment(outcome)
+                                        || outcome.refusal() == RefusalCode.NOT_SETTLED,
                                 callback)));
     }
 

@@ -128,7 +128,7 @@ class HttpConnectionTest {
 
     private void sendRequest(int status, int admitPercent) throws IOException {
         socket.getOutputStream()
-                .write("GET /%d HTTP/1.1\r\nAuthorization: Bearer %s\r\nTest-Percent: %d\r\n\r\n"
+                .write("GET /%d HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nTest-Percent: %d\r\n\r\n"
                         .formatted(status, apiKey, admitPercent)
                         .getBytes(US_ASCII));
     }

@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.PaymentEvent;
@@ -70,6 +71,20 @@ public final class MerchantQueries {
                                 partition, LedgerMethods.GET_NOTES, new NoteQuery(account, chunk), onAnswered),
                         callback)
                 .start(environment, _ -> accountPartition);
+    }
+
+    public void getBonds(List<PublicKey> operators, Consumer<CallResult<List<BondStatus>>> callback) {
+        new PartitionedCall<PublicKey, BondStatus>(
+                        operators,
+                        _ -> 1,
+                        1,
+                        (partition, chunk, onAnswered) -> caller.call(
+                                partition,
+                                LedgerMethods.GET_BOND,
+                                chunk.getFirst(),
+                                result -> onAnswered.accept(result.map(List::of))),
+                        callback)
+                .start(environment, _ -> LedgerRouting.COORDINATOR_PARTITION);
     }
 
     /** Passes the answers to {@code callback} in partition order. */

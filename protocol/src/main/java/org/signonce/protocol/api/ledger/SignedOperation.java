@@ -38,6 +38,13 @@ public record SignedOperation(PublicKey signer, long nonce, Operation operation,
         return new SignedOperation(signer, nonce, operation, id, signerKey.sign(id));
     }
 
+    /** Combines an operation with a {@code signature} that was made elsewhere, and does not verify it. */
+    public static SignedOperation attachSignature(
+            NetworkId networkId, PublicKey signer, long nonce, Operation operation, Signature signature) {
+        Hash id = networkId.hash(ID_DOMAIN, writeBody(new ByteWriter(), signer, nonce, operation));
+        return new SignedOperation(signer, nonce, operation, id, signature);
+    }
+
     public static SignedOperation readFrom(ByteReader reader) {
         int start = reader.getPosition();
         reader.expectVersion("operation", VERSION);

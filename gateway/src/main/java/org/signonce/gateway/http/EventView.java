@@ -1,0 +1,40 @@
+package org.signonce.gateway.http;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.crypto.Hash;
+
+/** The JSON form of a payment event. */
+record EventView(
+        String eventId,
+        String type,
+        long height,
+        String ledgerTime,
+        long amount,
+        Hash spendId,
+        String paymentId,
+        @Nullable String orderReference,
+        @Nullable String refundId) {
+    static EventView of(LedgerRouting routing, PaymentEvent event, MerchantNotes.Texts texts) {
+        PaymentEvent.Position position = event.position();
+        Spend spend = event.spend();
+        return new EventView(
+                position.height() + "-" + routing.getSpendPartition(spend) + "-" + position.blockIndex() + "-"
+                        + position.eventIndex(),
+                formatKind(event.kind()),
+                position.height(),
+                SettlementReport.formatBatchTime(routing.directory().parameters(), position.height()),
+                event.amount(),
+                spend.id(),
+                spend.paymentId().toString(),
+                texts.findOrderReference(spend),
+                texts.findRefundId(event));
+    }
+
+    static String formatKind(PaymentEvent.Kind kind) {
+        return kind.name().toLowerCase(Locale.ROOT);
+    }
+}

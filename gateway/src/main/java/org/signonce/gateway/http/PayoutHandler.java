@@ -1,0 +1,169 @@
+package org.signonce.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.PayoutTransfers;
+import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.Signature;
+import org.signonce.runtime.Environment;
+
+/**
+ * Submits the transfers that a merchant has signed with its account key, which the acquirer never has. The ledger stores the
+ * payout's digest before the first transfer, so one {@code payout_id} never pays two different lists.
+ */
+record PayoutHandler(
+        Environment environment,
+        NetworkId networkId,
+        LedgerClient ledger,
+        MerchantNotes notes,
+        MerchantLimiter limiter) {
+    private static final Domain DIGEST_DOMAIN = new Domain("gateway/payout-digest");
+    private static final List<String> TRANSFER_FIELDS = List.of("recipient", "amount", "signature");
+    private static final ApiError ID_REUSED = new ApiError(
+            409,
+            "payout_id_reused",
+            "an earlier payout has this payout_id and other transfers; nothing was paid. A new payout needs a new ID",
+            "payout_id",
+            false);
+
+    private record Payout(String id, List<SignedOperation> transfers, long totalAmount, Operation.AddNote note) {}
+
+    private record TransferView(PublicKey recipient, long amount, String status, Hash reference, long height) {}
+
+    private record PayoutView(
+            String payoutId, String status, long paidAmount, boolean repeated, List<TransferView> transfers) {}
+
+    /** Parses the request off the event loop, because each transfer costs two curve operations. */
+    Consumer<Exchange> preparePayout(ApiRequest request) {
+        return limiter.limitAction(
+                request.requireMerchant(),
+                exchange -> environment.offload(() -> prepareStep(request, exchange), Runnable::run));
+    }
+
+    private Runnable prepareStep(ApiRequest request, Exchange exchange) {
+        try {
+            Payout payout = parsePayout(request);
+            // The balance is read before the digest, which a concurrent copy of this request stores before it debits.
+            return () -> ledger.getAccountDetails(
+                    payout.note().account(),
+                    AccountHandlers.forwardFailure(exchange, account -> startPayout(exchange, payout, account)));
+        } catch (ApiException exception) {
+            return () -> exchange.sendError(exception.getError());
+        }
+    }
+
+    private Payout parsePayout(ApiRequest request) {
+        PublicKey merchant = request.requireMerchant();
+        Parameters body = request.parseBody(List.of("payout_id", "transfers"));
+        String payoutId = body.getText("payout_id");
+        long nonce = PayoutTransfers.computeNonce(networkId, payoutId);
+        Map<PublicKey, SignedOperation> transfers = new LinkedHashMap<>();
+        long totalAmount = 0;
+        for (JsonNode item : body.getArray("transfers", PayoutTransfers.MAX_COUNT)) {
+            var fields = new Parameters(item, TRANSFER_FIELDS);
+            var transfer =
+                    new Operation.Transfer(fields.parseString("recipient", PublicKey::fromHex), fields.getAmount());
+            Signature signature = fields.parseString(
+                    "signature",
+                    hex -> Codec.of(Signature::readFrom)
+                            .decode(networkId, HexFormat.of().parseHex(hex)));
+            SignedOperation signed = SignedOperation.attachSignature(networkId, merchant, nonce, transfer, signature);
+            if (!merchant.verify(signed.id(), signature)) {
+                throw ApiException.ofInvalidParameter(
+                        "signature",
+                        "of the transfer to %s must be that of %s by the merchant's key"
+                                .formatted(transfer.payee(), signed.id()));
+            }
+            if (transfers.put(transfer.payee(), signed) != null) {
+                throw ApiException.ofInvalidParameter(
+                        "recipient", "%s occurs twice; add its amounts".formatted(transfer.payee()));
+            }
+            totalAmount += transfer.amount();
+        }
+        Hash digest = networkId.hash(
+                DIGEST_DOMAIN,
+                new ByteWriter()
+                        .writeList(transfers.values().stream()
+                                .map(SignedOperation::id)
+                                .sorted()
+                                .toList()));
+        var note = new Operation.AddNote(merchant, MerchantNotes.createPayoutSubject(nonce), digest.toString());
+        return new Payout(payoutId, List.copyOf(transfers.values()), totalAmount, note);
+    }
+
+    private void startPayout(Exchange exchange, Payout payout, AccountDetails account) {
+        Operation.AddNote note = payout.note();
+        Consumer<List<String>> onDigest = stored -> {
+            if (stored.getFirst().isEmpty()) {
+                startIfFunded(exchange, payout, account);
+            } else if (stored.getFirst().equals(note.text())) {
+                submitTransfers(exchange, payout, /* isRepeated= */ true);
+            } else {
+                exchange.sendError(ID_REUSED);
+            }
+        };
+        ledger.getMerchantQueries()
+                .getNotes(note.account(), List.of(note.subject()), AccountHandlers.forwardFailure(exchange, onDigest));
+    }
+
+    /** The ledger's refusal of a transfer is permanent, so a payout that the balance does not cover is not submitted. */
+    private void startIfFunded(Exchange exchange, Payout payout, AccountDetails account) {
+        if (account.getAvailableAmount() >= payout.totalAmount()) {
+            notes.storeNote(
+                    exchange,
+                    payout.note(),
+                    ID_REUSED,
+                    () -> submitTransfers(exchange, payout, /* isRepeated= */ false));
+            return;
+        }
+        String message = "nothing was paid: the payout needs %d, and %d is available"
+                .formatted(payout.totalAmount(), account.getAvailableAmount());
+        if (account.reservedAmount() > 0) {
+            message += ". Another %d is reserved for refunds; the next part of it becomes available at %s"
+                    .formatted(
+                            account.reservedAmount(),
+                            SettlementReport.formatBatchTime(
+                                    ledger.getRouting().directory().parameters(), account.nextReleaseHeight()));
+        }
+        exchange.sendError(
+                new ApiError(409, RefusalCode.INSUFFICIENT_FUNDS.getExternalName(), message, "transfers", false));
+    }
+
+    private void submitTransfers(Exchange exchange, Payout payout, boolean isRepeated) {
+        ledger.submitOperations(payout.transfers(), AccountHandlers.forwardFailure(exchange, decisions -> {
+            List<TransferView> views = new ArrayList<>();
+            long paidAmount = 0;
+            for (Decision decision : decisions) {
+                SignedOperation signed = payout.transfers().get(views.size());
+                var transfer = (Operation.Transfer) signed.operation();
+                boolean isPaid = !decision.outcome().isRefusal();
+                paidAmount += isPaid ? transfer.amount() : 0;
+                String status = isPaid ? "paid" : decision.outcome().getExternalName();
+                views.add(
+                        new TransferView(transfer.payee(), transfer.amount(), status, signed.id(), decision.height()));
+            }
+            exchange.sendJson(new PayoutView(
+                    payout.id(),
+                    paidAmount == payout.totalAmount() ? "paid" : "incomplete",
+                    paidAmount,
+                    isRepeated,
+                    views));
+        }));
+    }
+}
