@@ -4,8 +4,9 @@ info:
   version: "1"
   description: |
     Takes payments for a merchant, and reports their settlement. Amounts are integers in minor units.
+    A request's amount is below 2^53. A larger number in a response is a decimal string, so that no parser rounds it.
     Any gateway of the acquirer serves any request, and every request may be repeated.
-    integration-guide.md explains the flow and lists the limits.
+    integration-guide.md and back-office.md explain the flow and list the limits.
 servers:
   - url: https://{host}:{port}
     variables:
@@ -42,6 +43,9 @@ paths:
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 25}}
         - {name: cursor, in: query, description: The `next_cursor` of the previous page., schema: {type: string}}
+        - {name: from, in: query, description: "The first day, or an RFC 3339 time.", schema: {type: string}}
+        - {name: to, in: query, description: "The last day, or the first RFC 3339 time to exclude.", schema: {type: string}}
+        - {name: time_zone, in: query, description: "Of the days, such as Europe/Berlin.", schema: {type: string, default: UTC}}
       responses:
         "200":
           description: One page.
@@ -198,6 +202,7 @@ paths:
                   balance: {type: integer, format: int64, description: Includes unconfirmed batches.}
                   available_balance: {type: integer, format: int64, description: The part of `balance` that the merchant can move.}
                   reserved_balance: {type: integer, format: int64, description: The part of `balance` that funds reversals and refunds.}
+                  next_release_time: {type: string, format: date-time, description: When a part of `reserved_balance` next becomes available.}
                   refund_debt: {type: integer, format: int64, description: What the merchant owes to shoppers and has not funded.}
                   claims:
                     type: object
@@ -219,8 +224,11 @@ paths:
     get:
       operationId: getSettlementReport
       summary: Download every credit and debit in a range of confirmed batches
-      description: Needs the merchant's key. Both bounds are inclusive. A complete report ends with `opening_balance`.
+      description: Needs the merchant's key. Each bound is a date or an inclusive height. A complete report ends with `opening_balance`.
       parameters:
+        - {name: from, in: query, description: "The first day, or an RFC 3339 time.", schema: {type: string}}
+        - {name: to, in: query, description: "The last day, or the first RFC 3339 time to exclude.", schema: {type: string}}
+        - {name: time_zone, in: query, description: "Of the days, such as Europe/Berlin.", schema: {type: string, default: UTC}}
         - {name: from_height, in: query, schema: {type: integer, format: int64, minimum: 1, default: 1}}
         - name: to_height
           in: query
@@ -228,10 +236,124 @@ paths:
           schema: {type: integer, format: int64, minimum: 1}
       responses:
         "200":
-          description: The columns are type, height, ledger_time, amount, balance, reference, payment_id and id.
+          description: The columns are type, height, ledger_time, amount, balance, reference, payment_id, id, order_reference, cause and refund_id.
           content:
             text/csv:
               schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: Read the merchant's payment events, oldest first
+      description: Needs the merchant's key. Repeat the request with `next_cursor`, at once while `has_more` is true. A cursor never expires.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: type, in: query, schema: {$ref: "#/components/schemas/EventType"}}
+        - {name: cursor, in: query, description: The `next_cursor` of the previous page., schema: {type: string}}
+        - {name: from, in: query, description: "The first day, or an RFC 3339 time.", schema: {type: string}}
+        - {name: to, in: query, description: "The last day, or the first RFC 3339 time to exclude.", schema: {type: string}}
+        - {name: time_zone, in: query, description: "Of the days, such as Europe/Berlin.", schema: {type: string, default: UTC}}
+      responses:
+        "200":
+          description: One page, which may be short or empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, next_cursor, has_more, confirmed_height]
+                additionalProperties: false
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  next_cursor: {type: string}
+                  has_more: {type: boolean}
+                  confirmed_height: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/order-references:
+    post:
+      operationId: addOrderReference
+      summary: Store the order reference of a tap, before or after it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/OrderReference"}
+      responses:
+        "200":
+          description: The ledger has stored it. It cannot be changed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OrderReference"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/payouts:
+    post:
+      operationId: submitPayout
+      summary: Pay up to 1,000 accounts or wallets from the available balance
+      description: Needs the merchant's key, and a signature of each transfer by its account key. A `payout_id` pays once.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [payout_id, transfers]
+              additionalProperties: false
+              properties:
+                payout_id: {$ref: "#/components/schemas/Text"}
+                transfers:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [recipient, amount, signature]
+                    additionalProperties: false
+                    properties:
+                      recipient: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
+                      amount: {$ref: "#/components/schemas/Amount"}
+                      signature: {$ref: "#/components/schemas/Hex"}
+      responses:
+        "200":
+          description: The ledger has decided each transfer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [payout_id, status, paid_amount, repeated, transfers]
+                additionalProperties: false
+                properties:
+                  payout_id: {$ref: "#/components/schemas/Text"}
+                  status: {type: string, enum: [paid, incomplete]}
+                  paid_amount: {type: integer, format: int64}
+                  repeated: {type: boolean, description: Whether an earlier request had started this payout.}
+                  transfers:
+                    type: array
+                    items:
+                      type: object
+                      required: [recipient, amount, status, reference, height]
+                      additionalProperties: false
+                      properties:
+                        recipient: {$ref: "#/components/schemas/Hex"}
+                        amount: {$ref: "#/components/schemas/Amount"}
+                        status: {type: string, enum: [paid, insufficient_funds]}
+                        reference: {$ref: "#/components/schemas/Hex", description: That of its row in the report.}
+                        height: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/committees:
+    get:
+      operationId: listCommittees
+      summary: Read each committee's strength, bonds and claims
+      description: Needs the merchant's key.
+      responses:
+        "200":
+          description: All committees.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [committees]
+                additionalProperties: false
+                properties:
+                  committees: {type: array, items: {$ref: "#/components/schemas/Committee"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/evidence:
     get:
@@ -251,7 +373,7 @@ components:
   securitySchemes:
     apiKey: {type: http, scheme: bearer, description: A key from `signonce merchant api-key`.}
   parameters:
-    Id: {name: id, in: path, required: true, description: The payment's `id`., schema: {type: string}}
+    Id: {name: id, in: path, required: true, description: "The payment's `payment_id`, `spend_id` or `id`.", schema: {type: string}}
     AdmitPercent:
       name: Signonce-Admit-Percent
       in: header
@@ -296,7 +418,55 @@ components:
                   payment: {$ref: "#/components/schemas/Payment"}
               - $ref: "#/components/schemas/Error"
     Hex: {type: string, pattern: "^[0-9a-f]+$"}
-    Amount: {type: integer, format: int64, minimum: 1}
+    Amount: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    Text: {type: string, minLength: 1, maxLength: 255}
+    OrderReference:
+      type: object
+      required: [payment_id, order_reference]
+      additionalProperties: false
+      properties:
+        payment_id: {$ref: "#/components/schemas/PaymentId"}
+        order_reference: {$ref: "#/components/schemas/Text"}
+    EventType: {type: string, enum: [received, claimed, returned, reversed, refunded]}
+    Event:
+      type: object
+      required: [event_id, type, height, ledger_time, amount, spend_id, payment_id]
+      additionalProperties: false
+      properties:
+        event_id: {type: string}
+        type: {$ref: "#/components/schemas/EventType"}
+        height: {type: integer, format: int64}
+        ledger_time: {type: string, format: date-time}
+        amount: {type: integer, format: int64, description: "What a refund or reversal pays back, and otherwise the payment's amount."}
+        spend_id: {$ref: "#/components/schemas/Hex"}
+        payment_id: {$ref: "#/components/schemas/PaymentId"}
+        order_reference: {$ref: "#/components/schemas/Text"}
+        refund_id: {$ref: "#/components/schemas/Text"}
+    Committee:
+      type: object
+      required: [id, state, threshold, size, collusion_threshold, tolerated_failures, min_bond_cover, members]
+      additionalProperties: false
+      properties:
+        id: {type: integer}
+        state: {type: string, enum: [open, closed], description: A closed committee gets no new locks. Its existing locks still pay.}
+        threshold: {type: integer}
+        size: {type: integer}
+        collusion_threshold: {type: integer, description: The operators that a double spend needs.}
+        tolerated_failures: {type: integer, description: The unconvicted operators that may be down.}
+        min_bond_cover: {type: integer, format: int64, description: The least that the bonds of such colluders hold beyond their pending claims.}
+        members:
+          type: array
+          items:
+            type: object
+            required: [key, convicted, bond, pending_claim_amount, paid_claim_amount]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              key: {$ref: "#/components/schemas/Hex"}
+              convicted: {type: boolean}
+              bond: {type: integer, format: int64}
+              pending_claim_amount: {type: integer, format: int64}
+              paid_claim_amount: {type: integer, format: int64}
     PaymentId:
       type: string
       pattern: "^[0-9]+-[0-9a-f]{32}$"
@@ -319,6 +489,7 @@ components:
         payment: {$ref: "#/components/schemas/Hex", description: The bytes from the wallet.}
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         amount: {$ref: "#/components/schemas/Amount", description: The price.}
+        order_reference: {$ref: "#/components/schemas/Text", description: Not in a batch. The answer repeats it if the ledger has stored it.}
         timeout_millis: {type: integer, minimum: 1, maximum: 10000, default: 5000}
         extra_votes:
           type: integer
@@ -337,6 +508,10 @@ components:
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         amount: {$ref: "#/components/schemas/Amount"}
         status: {type: string, enum: [accepted, received, confirmed, claimed, voided, refund_due]}
+        order_reference: {$ref: "#/components/schemas/Text"}
+        height: {type: integer, format: int64, description: "In a lookup or list: the batch of the certificate, or else of the reversal."}
+        ledger_time: {type: string, format: date-time}
+        events: {type: array, description: In a lookup by `payment_id` or `spend_id`., items: {$ref: "#/components/schemas/Event"}}
         paid_amount: {type: integer, format: int64, minimum: 0, description: "What locks and bonds have paid to the merchant, before refunds."}
         refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
         owed_amount: {$ref: "#/components/schemas/OwedAmount"}
@@ -368,7 +543,8 @@ components:
                      insufficient_votes, conflict, lock_expired, unknown_lock, wrong_payee, wrong_amount,
                      wrong_payment_id, reversed, wrong_shard, proof_required, no_time_bound, quorum_unavailable,
                      overloaded, unavailable, not_settled, refund_limit_exceeded, reversal_key_unregistered,
-                     refund_id_reused, insufficient_funds, reversal_not_final, payment_id_required]
+                     refund_id_reused, insufficient_funds, reversal_not_final, payment_id_required,
+                     method_not_allowed, payment_id_ambiguous, order_reference_exists, payout_id_reused]
             message: {type: string}
             param: {type: [string, "null"], description: The offending field or header.}
             retryable: {type: boolean}

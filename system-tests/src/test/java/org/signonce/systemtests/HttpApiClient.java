@@ -146,6 +146,22 @@ final class HttpApiClient implements AutoCloseable {
         }
     }
 
+    /** Returns the lines of the whole report as they arrive. The caller closes the stream. */
+    Stream<String> openReport(int gatewayIndex, String apiKey) throws Exception {
+        return client.send(
+                        createRequest(gatewayIndex, apiKey, "/v1/settlement/report")
+                                .build(),
+                        HttpResponse.BodyHandlers.ofLines())
+                .body();
+    }
+
+    /** Makes one attempt at the first gateway, and skips the slow check against the document. */
+    JsonNode getUnchecked(String apiKey, String path) throws Exception {
+        HttpResponse<String> response =
+                client.send(createRequest(0, apiKey, path).build(), HttpResponse.BodyHandlers.ofString());
+        return new Reply(response.statusCode(), response.body()).requireSuccess();
+    }
+
     /** Reads all pages. */
     List<JsonNode> listPayments(int gatewayIndex, String apiKey, int pageSize) throws Exception {
         List<JsonNode> payments = new ArrayList<>();

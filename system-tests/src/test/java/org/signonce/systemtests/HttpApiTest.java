@@ -192,6 +192,16 @@ class HttpApiTest {
         assertThat(readReport(2, 1, lastHeight)).isEqualTo(report);
         assertThat(api.listPayments(2, apiKey, 5)).isEqualTo(listed);
 
+        // BackOfficeTest checks the answers of these.
+        get("/v1/events").requireSuccess();
+        get("/v1/committees").requireSuccess();
+        post("/v1/order-references", Map.of("payment_id", "1-" + "0".repeat(32), "order_reference", "a"))
+                .requireSuccess();
+        post(
+                        "/v1/payouts",
+                        BackOfficeTest.signPayout(
+                                CLUSTER, merchantKey, "a", wallets.getFirst().getPublicKey(), 3))
+                .requireSuccess();
         assertEvidenceIsStreamed(payments.getFirst().spend());
         assertThat(api.getSuccessfulOperationIds())
                 .containsExactlyInAnyOrderElementsOf(HttpApiClient.DOCUMENT.listOperationIds());
@@ -293,10 +303,12 @@ class HttpApiTest {
         String largest = "9".repeat(18);
         for (String cursor :
                 List.of("0-0-0", "1-999999999-0", largest + "-999999999-" + largest, largest + "-0-" + largest)) {
-            get("/v1/payments?cursor=" + cursor).requireSuccess();
+            get("/v1/payments?cursor=" + cursor).requireError(400, "invalid_parameter", "cursor");
         }
         get("/v1/settlement/report?from_height=" + largest).requireError(409, "batch_not_confirmed", "from_height");
-        post(path + "/refunds", Map.of("refund_id", "a", "amount", Long.MAX_VALUE))
+        post(path + "/refunds", Map.of("refund_id", "a", "amount", 1L << 53))
+                .requireError(400, "invalid_parameter", "amount");
+        post(path + "/refunds", Map.of("refund_id", "a", "amount", (1L << 53) - 1))
                 .requireError(409, "refund_limit_exceeded", "amount");
         // UTF-8 has no encoding of an unpaired surrogate, so two such IDs would name one refund.
         post(path + "/refunds", "{\"refund_id\": \"\\ud800\", \"amount\": 1}")
@@ -309,7 +321,7 @@ class HttpApiTest {
                 .hasSize(3);
 
         Spend paid = payment.spend();
-        var inputs = List.of(new Input(paid.id(), 1, Long.MAX_VALUE - 1));
+        var inputs = List.of(new Input(paid.id(), Long.MAX_VALUE - (1L << 53) + 1, (1L << 53) - 1));
         var unknown = new Spend(
                 CLUSTER.getNetwork().parameters().networkId(),
                 paid.owner(),

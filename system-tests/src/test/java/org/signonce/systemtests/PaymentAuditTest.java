@@ -11,6 +11,7 @@ class PaymentAuditTest extends AuditFixture {
         int loadSeconds = 30;
         int copiedWalletCount = 3;
 
-        assertThat(runScript("payments.mjs", loadSeconds, copiedWalletCount)).contains(copiedWalletCount + " split\n", "PASS: 0 violations");
+        assertThat(runScript("payments.mjs", loadSeconds, copiedWalletCount))
+                .contains(copiedWalletCount + " split\n", "PASS: 0 violations");
     }
 }

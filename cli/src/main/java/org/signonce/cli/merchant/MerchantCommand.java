@@ -27,11 +27,18 @@ import picocli.CommandLine.Option;
 /** {@code signonce merchant}. */
 @Command(
         name = "merchant",
-        subcommands = RevokeReversalKeyCommand.class,
-        description = "Register a merchant, issue and revoke its API keys, and read its account.")
+        subcommands = {
+            PaymentCommand.class,
+            RefundCommand.class,
+            EventsCommand.class,
+            ReportCommand.class,
+            PayoutCommand.class,
+            CommitteesCommand.class,
+            RevokeReversalKeyCommand.class
+        },
+        description = "Register a merchant, manage its API keys, read its payments and account, and pay out.")
 public final class MerchantCommand {
-    private static final String MERCHANT_HELP =
-            "The merchant's public key. Default: the local cluster's sample merchant.";
+    static final String MERCHANT_HELP = "The merchant's public key. Default: the local cluster's sample merchant.";
 
     private record BalanceView(
             long balance,
@@ -233,7 +240,7 @@ public final class MerchantCommand {
         }
     }
 
-    private static PublicKey getMerchant(NetworkOptions network, @Nullable String merchantHex) throws IOException {
+    static PublicKey getMerchant(NetworkOptions network, @Nullable String merchantHex) throws IOException {
         return merchantHex != null
                 ? PublicKey.fromHex(merchantHex)
                 : SampleMerchant.open(network.loadLocalCluster("--merchant")).account();

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.RetryRecord;
+import org.signonce.cli.common.SelfCheckingKeys;
 import org.signonce.client.Ledger;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Transfer;

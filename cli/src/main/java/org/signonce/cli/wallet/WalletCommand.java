@@ -7,6 +7,7 @@ import java.util.Map;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
+import org.signonce.cli.common.SelfCheckingKeys;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.crypto.PublicKey;

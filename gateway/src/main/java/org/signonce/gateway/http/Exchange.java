@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Date;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.runtime.config.Json;
 
@@ -62,6 +63,7 @@ final class Exchange {
     private int admitPercent = AdvisedOutcomes.ADMIT_ALL;
     private boolean isStreaming;
     private boolean isHead;
+    private @Nullable String allowedMethods;
     private HttpVersion requestVersion = HttpVersion.HTTP_1_1;
 
     Exchange(Channel channel, HttpConnection connection, long arrivalNanos, boolean keepsAlive) {
@@ -102,6 +104,7 @@ final class Exchange {
         if (isStreaming) {
             connection.close();
         } else {
+            allowedMethods = error.allowedMethods();
             sendBytes(error.status(), "application/json", encodeJson(error.toJson()));
         }
     }
@@ -160,6 +163,9 @@ final class Exchange {
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
         if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        if (allowedMethods != null) {
+            response.headers().set(HttpHeaderNames.ALLOW, allowedMethods);
         }
         if (admitPercent < AdvisedOutcomes.ADMIT_ALL) {
             response.headers().setInt(ADMIT_PERCENT_HEADER, admitPercent);

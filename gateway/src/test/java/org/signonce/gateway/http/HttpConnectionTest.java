@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +50,10 @@ class HttpConnectionTest {
         Router router = new Router().addRoute(HttpMethod.GET, "/{id}", request -> exchange -> {
             exchange.setAdmitPercent(request.head().headers().getInt("Test-Percent"));
             exchange.sendBytes(Integer.parseInt(request.pathId()), "text/plain", new byte[0]);
+        });
+        router.addRoute(HttpMethod.GET, "/a/stream", _ -> exchange -> {
+            exchange.startStream("text/plain");
+            exchange.sendChunk(Exchange.encodeJson(List.of((1L << 53) - 1, (1L << 53) + 1)), exchange::endStream);
         });
         var server = new HttpServer(environment, tokens, router);
         var shiftedEnvironment = (Environment) Proxy.newProxyInstance(
@@ -120,6 +125,44 @@ class HttpConnectionTest {
             assertThat(readHead()).startsWith(index < 10 ? "http/1.1 503" : "http/1.1 200");
         }
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void answersHeadWithoutABodyAndKeepsTheConnection() throws IOException {
+        sendHead("HEAD /a/stream HTTP/1.1\r\nHost: a");
+        sendHead("GET https://gateway.example:443/200 HTTP/1.1\r\nHost: a\r\nTest-Percent: 100");
+
+        assertThat(readHead()).startsWith("http/1.1 200").containsPattern("date: .* gmt");
+        assertThat(readHead()).startsWith("http/1.1 200");
+    }
+
+    @Test
+    void namesTheAllowedMethods() throws IOException {
+        sendHead("DELETE /200 HTTP/1.1\r\nHost: a");
+
+        assertThat(readHead()).startsWith("http/1.1 405").contains("allow: get, head");
+    }
+
+    @Test
+    void requiresAHost() throws IOException {
+        sendHead("GET /a/stream HTTP/1.1");
+
+        assertThat(readHead()).startsWith("http/1.1 400");
+    }
+
+    @Test
+    void streamsToHttp10WithoutChunksAndQuotesIntegersThatParsersRound() throws IOException {
+        sendHead("GET /a/stream HTTP/1.0");
+
+        assertThat(readHead())
+                .startsWith("http/1.1 200")
+                .contains("connection: close")
+                .doesNotContain("chunked");
+        assertThat(reader.lines()).containsExactly("[9007199254740991,\"9007199254740993\"]");
+    }
+
+    private void sendHead(String start) throws IOException {
+        socket.getOutputStream().write((start + "\r\nAuthorization: Bearer " + apiKey + "\r\n\r\n").getBytes(US_ASCII));
     }
 
     private boolean isExpired() {

@@ -1,4 +1,4 @@
-package org.signonce.cli.wallet;
+package org.signonce.cli.common;
 
 import java.security.SecureRandom;
 import java.util.stream.IntStream;
@@ -7,13 +7,13 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 
 /** Keys whose digits have a weighted sum of zero, so that a typing error is detected in lower case too. See journal/key-checksums.md. */
-final class SelfCheckingKeys {
+public final class SelfCheckingKeys {
     /** A prime above 64 detects every wrong digit and every transposition. It is also the mean number of generated keys. */
     private static final int MODULUS = 1021;
 
     private SelfCheckingKeys() {}
 
-    static SigningKey generateKey() {
+    public static SigningKey generateKey() {
         SecureRandom random = new SecureRandom();
         return Stream.generate(() -> SigningKey.generate(random))
                 .filter(key -> isSelfChecking(key.getPublicKey()))
@@ -21,7 +21,7 @@ final class SelfCheckingKeys {
                 .orElseThrow();
     }
 
-    static boolean isSelfChecking(PublicKey key) {
+    public static boolean isSelfChecking(PublicKey key) {
         String hex = key.toString();
         int weightedSum = IntStream.range(0, hex.length())
                 .map(index -> (index + 1) * Character.digit(hex.charAt(index), 16))

@@ -1,0 +1,76 @@
+package org.signonce.cli.merchant;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.ExitCode;
+import org.signonce.runtime.config.AtomicFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "report", description = "Write every confirmed credit and debit of a period to a CSV file.")
+@SuppressWarnings("NullAway.Init") // picocli injects the required option.
+final class ReportCommand extends ApiCommand {
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final Pattern ROW_START = Pattern.compile("\n\"[a-z_]+\",[0-9]+,\"([0-9TZ:.-]+)\"");
+
+    @Mixin
+    private final DateOptions dates = new DateOptions();
+
+    @Option(
+            names = "--write",
+            required = true,
+            paramLabel = "FILE",
+            description = "Appears only once the report is complete.")
+    private Path file;
+
+    @Override
+    void execute() throws IOException, InterruptedException {
+        Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
+        try (ApiClient client = openClient();
+                InputStream report = client.openResponse("/v1/settlement/report" + dates.formatQuery(), null)) {
+            try (OutputStream target = Files.newOutputStream(partialFile)) {
+                copyReport(report, target);
+            }
+            AtomicFiles.syncPath(partialFile);
+            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(partialFile);
+        }
+        output.printResult(Map.of("file", file.toString(), "bytes", Files.size(file)), "Wrote " + file);
+    }
+
+    private void copyReport(InputStream report, OutputStream target) throws IOException {
+        long progressNanos = System.nanoTime();
+        long byteCount = 0;
+        for (byte[] chunk = readChunk(report); chunk.length > 0; chunk = readChunk(report)) {
+            target.write(chunk);
+            byteCount += chunk.length;
+            if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL.toNanos()) {
+                progressNanos = System.nanoTime();
+                Matcher row = ROW_START.matcher(new String(chunk, StandardCharsets.UTF_8));
+                output.printProgress(
+                        "Read %d MB%s".formatted(byteCount / 1_000_000, row.find() ? ", back to " + row.group(1) : ""));
+            }
+        }
+    }
+
+    private static byte[] readChunk(InputStream report) {
+        try {
+            return report.readNBytes(1 << 16);
+        } catch (IOException _) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE, "unavailable", "the download was interrupted; repeat this command");
+        }
+    }
+}
