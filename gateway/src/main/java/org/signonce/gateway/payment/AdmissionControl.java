@@ -116,14 +116,13 @@ public final class AdmissionControl {
 
     /** Queues an attempt, whose committee must be registered. {@code listener} is the same in every call. */
     void queueAttempt(PaymentAttempt attempt, PaymentQueue.Listener listener) {
-        loadsByCommittee
-                .computeIfAbsent(
-                        attempt.getPayment().spend().committeeId(),
-                        _ -> new CommitteeLoad(
-                                new PaymentQueue(environment, config, listener),
-                                new LoadAdvisor(environment.getMonotonicMillis())))
-                .queue
-                .addAttempt(attempt);
+        CommitteeLoad load = loadsByCommittee.computeIfAbsent(
+                attempt.getPayment().spend().committeeId(),
+                _ -> new CommitteeLoad(
+                        new PaymentQueue(environment, config, listener),
+                        new LoadAdvisor(environment.getMonotonicMillis())));
+        load.advisor.recordAdmission();
+        load.queue.addAttempt(attempt);
     }
 
     /** Notes the outcome that the caller gets. */

@@ -23,13 +23,13 @@ final class LoadAdvisor {
     private static final double TARGET_EXCESS = 1.02;
 
     /** After n periods without failures the load may exceed the highest recent throughput by n * n times this. */
-    private static final double RECOVERY_STEP = 0.015;
+    private static final double RECOVERY_STEP = 0.004;
 
     /**
      * After a gap, as from a pause of this process, the backlog and the shoppers' retries cause failures for up to this
      * long. Advice would still throttle terminals when they have ended.
      */
-    private static final long RESUMPTION_MILLIS = 3_000;
+    private static final long RESUMPTION_MILLIS = 2_500;
 
     /** The highest recent throughput halves in 28 s, so it outlasts a short outage. */
     private static final double PEAK_DECAY = 0.995;
@@ -48,6 +48,7 @@ final class LoadAdvisor {
     private long periodStartMillis;
     private int failedTerminalCount;
     private double inverseShareSum;
+    private int admittedCount;
     private int acceptedCount;
     private double meanAcceptedCount;
     private double peakAcceptedCount;
@@ -58,6 +59,10 @@ final class LoadAdvisor {
 
     LoadAdvisor(long nowMillis) {
         this.periodStartMillis = nowMillis;
+    }
+
+    void recordAdmission() {
+        admittedCount++;
     }
 
     /** {@code followedPercent} is the share of its taps that the terminal took when it sent this one. */
@@ -99,6 +104,7 @@ final class LoadAdvisor {
         failedTerminalCount = 0;
         inverseShareSum = 0;
 
+        admittedCount = 0;
         acceptedCount = 0;
     }
 
@@ -106,9 +112,11 @@ final class LoadAdvisor {
         double failureRatio = (double) failedTerminalCount / (countedTerminals.size() + PRIOR_SUCCESSES);
         cleanPeriodCount = failureRatio < NEGLIGIBLE_FAILURE_RATIO ? cleanPeriodCount + 1 : 0;
 
+        // Acceptances alone fall while a queue builds up, which must not pass for spare capacity.
+        int loadCount = Math.max(admittedCount, acceptedCount);
         double correction = cleanPeriodCount > 0
                 ? (1 + RECOVERY_STEP * cleanPeriodCount * cleanPeriodCount)
-                        * Math.max(1, (peakAcceptedCount + PRIOR_SUCCESSES) / (acceptedCount + 1))
+                        * Math.max(1, (peakAcceptedCount + PRIOR_SUCCESSES) / (loadCount + 1))
                 : TARGET_EXCESS * (1 - failureRatio);
         double targetShare = correction * countedTerminals.size() / inverseShareSum;
         return cleanPeriodCount > 0 ? Math.max(share, targetShare) : targetShare;

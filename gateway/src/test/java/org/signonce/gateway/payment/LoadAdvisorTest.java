@@ -61,11 +61,28 @@ class LoadAdvisorTest {
     @Test
     void advisesOnlyOnceAnOverloadOutlastsTheRetriesOfAPause() {
         nowMillis += 3_000;
-        runPeriods(14, 3 * CAPACITY_PER_PERIOD, 0);
+        runPeriods(12, 3 * CAPACITY_PER_PERIOD, 0);
         assertThat(advisedPercents).containsOnly(100);
 
         runPeriods(5, 3 * CAPACITY_PER_PERIOD, 0);
         assertThat(advisor.getAdmitPercent()).isLessThan(50);
+    }
+
+    @Test
+    void doesNotRaiseTheShareWhileAdmittedPaymentsQueueUp() {
+        runPeriods(40, 3 * CAPACITY_PER_PERIOD, 0);
+        int settledPercent = advisor.getAdmitPercent();
+
+        for (int period = 0; period < 3; period++, nowMillis += PERIOD_MILLIS) {
+            for (int terminal = 0; terminal < CAPACITY_PER_PERIOD; terminal++) {
+                if (terminal % 2 == 0) {
+                    advisor.recordOutcome(nowMillis, terminal, settledPercent, PaymentOutcome.ACCEPTED);
+                }
+                advisor.recordAdmission();
+            }
+        }
+
+        assertThat(advisor.getAdmitPercent()).isLessThanOrEqualTo(settledPercent + 2);
     }
 
     private void runPeriods(int periodCount, int tapsPerPeriod, int lagPeriods) {
