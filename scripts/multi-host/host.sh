@@ -94,7 +94,10 @@ start_node() {
   # The options of 'signonce start', which cannot run the main class of a dishonest guarantor.
   java_options=("-XX:MaxRAMPercentage=$((60 / node_count))" "@$options_directory/server.options")
   (($(getconf _NPROCESSORS_ONLN) <= 4)) || java_options+=(-XX:ParallelGCThreads=4)
-  [[ ${SIGNONCE_NODE_JAVA_OPTS:-} =~ $HEAP_OPTION_PATTERN ]] || java_options+=("@$options_directory/heap.options")
+  if [[ ! ${SIGNONCE_NODE_JAVA_OPTS:-} =~ $HEAP_OPTION_PATTERN ]]; then
+    java_options+=("@$options_directory/heap.options")
+    [[ $1 != gateway-* ]] || java_options+=("@$options_directory/gateway-heap.options")
+  fi
   read -ra user_options <<<"${SIGNONCE_NODE_JAVA_OPTS:-}"
   (
     cd "$data_directory/$1"

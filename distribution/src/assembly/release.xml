@@ -14,6 +14,10 @@
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
+      <source>../cluster/src/main/resources/org/signonce/cluster/local/gateway-heap.options</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
       <source>../cluster/src/main/resources/org/signonce/cluster/local/server.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>

@@ -36,6 +36,8 @@ public final class JvmOptions {
     /** The heap that heap.options touches at the start. */
     private static final long INITIAL_HEAP_MIB = 640;
 
+    private static final long INITIAL_GATEWAY_HEAP_MIB = 1_536;
+
     private static final long MIB = 1 << 20;
 
     private JvmOptions() {}
@@ -88,6 +90,9 @@ public final class JvmOptions {
             if (Math.min(heapMib, memoryMib / 2 / nodeCount) >= INITIAL_HEAP_MIB
                     && System.getProperty("os.name").equals("Linux")) {
                 options.addAll(readOptions("heap.options"));
+                if (role == Role.GATEWAY && heapMib >= INITIAL_GATEWAY_HEAP_MIB) {
+                    options.addAll(readOptions("gateway-heap.options"));
+                }
             }
         }
         String userOptions = Objects.requireNonNullElse(System.getenv(USER_OPTIONS_VARIABLE), "");
