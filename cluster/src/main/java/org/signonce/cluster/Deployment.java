@@ -5,6 +5,7 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.signonce.protocol.crypto.SigningKey;
@@ -85,8 +86,10 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
                 .toList();
     }
 
+    /** The order does not change when nodes are replaced, because commands default to the first operator. */
     public List<String> listOperatorNames() {
         return listNodes(Role.GUARANTOR).stream()
+                .sorted(Comparator.comparingInt(NodeSpec::group))
                 .map(NodeSpec::organization)
                 .distinct()
                 .toList();
