@@ -18,6 +18,7 @@ import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.ReleaseVersion;
 import org.signonce.cluster.local.LocalCluster;
+import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.testkit.bench.BenchRun;
 import org.signonce.testkit.report.BenchReport;
 import org.signonce.testkit.report.ReportBuilder;
@@ -58,7 +59,9 @@ class RollingUpgradeTest {
         release.runCommand(directory, "cluster", "up", "--cluster", clusterDirectory, "--topology", topologyFile);
         try (LocalCluster cluster = LocalCluster.attach(clusterDirectory)) {
             cluster.takeOwnership();
-            try (var program = new TapProgramRunner(release, cluster.getDeployment(), directory)) {
+            try (var program = new TapProgramRunner(release, cluster.getDeployment(), directory);
+                    var splitCoins = new SplitCoins(cluster.getDeployment())) {
+                assertThat(splitCoins.requestRelease()).isEqualTo(ReleaseOutcome.UNAVAILABLE);
                 List<NodeSpec> nodes = new ArrayList<>(cluster.getDeployment().nodes());
                 Collections.shuffle(nodes, new Random(ORDER_SEED));
                 Queue<NodeSpec> remainingNodes = new ArrayDeque<>(nodes);
@@ -74,6 +77,7 @@ class RollingUpgradeTest {
                 runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, release));
 
                 program.assertTapsSettled();
+                splitCoins.assertReleased();
 
                 assertThat(runCommand("cluster", "status").stdout()).contains("The network is public");
                 assertThat(runCommand("access", "set-mode", "private").stdout()).contains("private");
