@@ -35,11 +35,12 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
-        <include>sdk/typescript/examples/**</include>
+        <include>sdk/typescript/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
+        <exclude>sdk/typescript/test/**</exclude>
         <exclude>**/node_modules/**</exclude>
       </excludes>
     </fileSet>

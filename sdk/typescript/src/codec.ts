@@ -1,3 +1,5 @@
+import { bytesToHex, concatBytes, hexToBytes } from "#primitives";
+
 /** Lowercase hexadecimal digits. Keys, hashes and signatures use this form, so `===` compares them. */
 export type Hex = string;
 
@@ -14,17 +16,21 @@ export function requireValid(condition: boolean, message: string): asserts condi
 
 export class ByteReader {
   #offset = 0;
-  readonly #buffer: Buffer;
+  readonly #buffer: Uint8Array;
 
   constructor(bytes: Uint8Array) {
-    this.#buffer = Buffer.from(bytes.buffer, bytes.byteOffset, bytes.byteLength);
+    this.#buffer = bytes;
   }
 
   get remainingBytes(): number {
     return this.#buffer.length - this.#offset;
   }
 
-  readBytes(length: number): Buffer {
+  peekByte(): number | undefined {
+    return this.#buffer[this.#offset];
+  }
+
+  readBytes(length: number): Uint8Array {
     requireValid(length <= this.remainingBytes, `expected ${length} more bytes at offset ${this.#offset}`);
     this.#offset += length;
     return this.#buffer.subarray(this.#offset - length, this.#offset);
@@ -39,7 +45,7 @@ export interface Codec<T> {
 export function encode<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array {
   const chunks: Uint8Array[] = [];
   codec.write(value, chunks);
-  return Buffer.concat(chunks);
+  return concatBytes(chunks);
 }
 
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
@@ -50,12 +56,12 @@ export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
 }
 
 export function formatHex(bytes: Uint8Array): Hex {
-  return Buffer.from(bytes).toString("hex");
+  return bytesToHex(bytes);
 }
 
 export function parseHex(hex: Hex): Uint8Array {
   requireValid(/^[0-9a-f]*$/.test(hex) && hex.length % 2 === 0, "expected pairs of lowercase hexadecimal digits");
-  return Buffer.from(hex, "hex");
+  return hexToBytes(hex);
 }
 
 /** Derives a codec of `T` from that of its wire form `W`. */
@@ -79,17 +85,14 @@ export const empty: Codec<undefined> = { write: () => {}, read: () => undefined 
 
 export const u8: Codec<number> = {
   write: (value, chunks) => void chunks.push(Uint8Array.of(value)),
-  read: (reader) => reader.readBytes(1).readUInt8(),
+  read: (reader) => reader.readBytes(1)[0] as number,
 };
 
-export const u64: Codec<bigint> = {
-  write(value, chunks) {
-    const buffer = Buffer.alloc(8);
-    buffer.writeBigUInt64BE(value);
-    chunks.push(buffer);
-  },
-  read: (reader) => reader.readBytes(8).readBigUInt64BE(),
-};
+export const u64: Codec<bigint> = transform(
+  fixedHex(8),
+  (hex) => BigInt(`0x${hex}`),
+  (value) => value.toString(16).padStart(16, "0"),
+);
 
 export const varint: Codec<bigint> = {
   write(value, chunks) {
@@ -140,8 +143,8 @@ export const bytes: Codec<Uint8Array> = {
 
 export const string: Codec<string> = transform(
   bytes,
-  (wire) => Buffer.from(wire).toString(),
-  (value) => Buffer.from(value),
+  (wire) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(wire),
+  (value) => new TextEncoder().encode(value),
 );
 
 export function fixedHex(byteCount: number): Codec<Hex> {
@@ -150,7 +153,7 @@ export function fixedHex(byteCount: number): Codec<Hex> {
       requireValid(value.length === 2 * byteCount, `expected ${2 * byteCount} hexadecimal digits, got ${value.length}`);
       chunks.push(parseHex(value));
     },
-    read: (reader) => reader.readBytes(byteCount).toString("hex"),
+    read: (reader) => formatHex(reader.readBytes(byteCount)),
   };
 }
 
@@ -203,6 +206,16 @@ export function prefixed<T>(expected: number, codec: Codec<T>): Codec<T> {
       requireValid(actual === expected, `expected version or tag ${expected}, got ${actual}`);
       return codec.read(reader);
     },
+  };
+}
+
+/** The tag 1 and a value of `first`, or the tag 2 and a value of `second`. */
+export function either<A, B>(first: Codec<A>, second: Codec<B>, isFirst: (value: A | B) => boolean): Codec<A | B> {
+  const [firstTagged, secondTagged] = [prefixed(1, first), prefixed(2, second)];
+  return {
+    write: (value, chunks) =>
+      isFirst(value) ? firstTagged.write(value as A, chunks) : secondTagged.write(value as B, chunks),
+    read: (reader) => (reader.peekByte() === 2 ? secondTagged : firstTagged).read(reader),
   };
 }
 

@@ -1,6 +1,5 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import type { Network, Partitioned } from "./network.js";
-import { computeBackoffMillis } from "./retry.js";
+import { computeBackoffMillis, sleepInBackground } from "./retry.js";
 import { CallError, type Endpoint } from "./transport.js";
 
 export const KEPT_GATEWAYS = 3;
@@ -150,7 +149,7 @@ export class GatewayRouter {
     for (let attemptIndex = 0; link.state !== "ready"; attemptIndex++) {
       if (delaysFirstProbe || attemptIndex > 0) {
         const maxMillis = this.#areAllDown() ? MAX_URGENT_PROBE_DELAY_MILLIS : MAX_PROBE_DELAY_MILLIS;
-        await sleep(computeBackoffMillis(attemptIndex, FIRST_PROBE_DELAY_MILLIS, maxMillis), undefined, { ref: false });
+        await sleepInBackground(computeBackoffMillis(attemptIndex, FIRST_PROBE_DELAY_MILLIS, maxMillis));
       }
       if (this.#isStopped) return;
       if (performance.now() - this.#lastUseMillis >= IDLE_MILLIS) link.state = "ready";

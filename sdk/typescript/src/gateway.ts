@@ -18,13 +18,13 @@ import type { Network } from "./network.js";
 import {
   amountCodec,
   type Payment,
-  paymentCodec,
   paymentIdCodec,
   provenLockCodec,
   type Spend,
   signedSpendCodec,
   spendCodec,
 } from "./objects.js";
+import { paymentCodec } from "./payment-codec.js";
 import { isRetryable, type RefusalCode, refusalCodeCodec } from "./refusals.js";
 import { type Deadline, retryUntil } from "./retry.js";
 import { ADMIT_ALL, ADVICE_VALIDITY_MILLIS, TapThrottle } from "./tap-throttle.js";

@@ -17,6 +17,7 @@ export type RecordPage = { records: readonly RecordedRange[]; hasMore: boolean }
 
 const GET_ROUTING_TABLE = {
   id: 101,
+  needsNoAttestation: true,
   request: empty,
   response: struct({
     version: varint,
@@ -53,10 +54,11 @@ export class GuarantorClient {
     this.#seedsByOperator = new Map(network.operators.map(({ key, seeds }) => [key, seeds]));
   }
 
-  /** Adds the operators that joined after genesis. One without a valid address counts as unreachable. */
-  addOperators(operators: readonly OperatorRecord[]): void {
-    for (const operator of operators.filter(({ key }) => !this.#seedsByOperator.has(key))) {
-      const seeds = operator.seedAddresses.flatMap((address) => parseAddress(operator, address) ?? []);
+  /** Adds operators or replaces their addresses. One without a valid address counts as unreachable. */
+  updateOperators(operators: readonly OperatorRecord[]): void {
+    for (const operator of operators) {
+      const server = { ...operator, attester: { key: operator.key, partitionIndex: 0 } };
+      const seeds = operator.seedAddresses.flatMap((address) => parseAddress(server, address) ?? []);
       this.#seedsByOperator.set(operator.key, seeds);
     }
   }

@@ -1,11 +1,12 @@
 import { bytes, count, empty, encode, type Hex, list, string, struct } from "./codec.js";
-import { computeHash, hashCodec, keyCodec, type SigningKey, signatureCodec } from "./crypto.js";
+import { computeHash, hashCodec, keyCodec, signatureCodec } from "./crypto.js";
 import { type Lock, lockCodec } from "./objects.js";
+import type { Signer } from "./signer.js";
 import { CallError, type Endpoint, type Method, type Transport } from "./transport.js";
 
 /** Less than the 30 s for which a challenge is at least valid. */
 const CHALLENGE_REUSE_MILLIS = 20_000;
-const GET_CHALLENGE = { id: 10, request: empty, response: hashCodec };
+const GET_CHALLENGE = { id: 10, request: empty, response: hashCodec, needsNoAttestation: true };
 const RUN_SIGNED_QUERY = {
   id: 11,
   request: struct({
@@ -26,13 +27,13 @@ function isUnauthenticated(error: unknown): boolean {
 /** Adds a proof of `key` to the queries for which a server demands one. */
 export class KeyProofTransport implements Transport {
   readonly #challengesByTarget = new Map<string, { challenge: Hex; expiryMillis: number }>();
-  readonly #key: SigningKey;
+  readonly #key: Signer;
 
   /** `listLocks` returns the locks whose IDs a request names. A guarantor needs them, since it stores no owners. */
   constructor(
     readonly delegate: Transport,
     readonly networkId: Hex,
-    key: SigningKey,
+    key: Signer,
     readonly listLocks: (lockIds: readonly Hex[]) => Lock[] = () => [],
   ) {
     this.#key = key;
@@ -41,7 +42,7 @@ export class KeyProofTransport implements Transport {
   async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, timeoutMillis: number): Promise<R> {
     const endMillis = performance.now() + timeoutMillis;
     const getTimeoutMillis = () => Math.max(1, endMillis - performance.now());
-    const sendSigned = (challenge: Hex) => {
+    const sendSigned = async (challenge: Hex) => {
       const fields = {
         organization: endpoint.organization,
         challenge,
@@ -52,7 +53,7 @@ export class KeyProofTransport implements Transport {
         ...fields,
         readerKey: this.#key.publicKey,
         locks: this.listLocks(method.listLockIds?.(request) ?? []),
-        signature: this.#key.sign(computeHash(this.networkId, "access/query", encode(signedFieldsCodec, fields))),
+        signature: await this.#key.sign(computeHash(this.networkId, "access/query", encode(signedFieldsCodec, fields))),
       };
       return this.delegate.call(
         endpoint,

@@ -1,4 +1,3 @@
-import { randomBytes } from "node:crypto";
 import {
   bool,
   bytes,
@@ -18,7 +17,8 @@ import {
   union,
   varint,
 } from "./codec.js";
-import { computeHash, hashCodec, keyCodec, type SigningKey, signatureCodec, verifySignature } from "./crypto.js";
+import { computeHash, generateHex, hashCodec, keyCodec, signatureCodec, verifySignature } from "./crypto.js";
+import { createTransport, type TransportOptions } from "./https-transport.js";
 import { KeyProofTransport } from "./key-proof.js";
 import type { Network } from "./network.js";
 import {
@@ -34,7 +34,8 @@ import {
 } from "./objects.js";
 import { normalizePublicKey, validatePublicKey } from "./public-key.js";
 import { Deadline, retryUntil } from "./retry.js";
-import { CallError, type Endpoint, getOnlyElement, type Method, TlsTransport, type Transport } from "./transport.js";
+import type { Signer, SigningKey } from "./signer.js";
+import { CallError, type Endpoint, getOnlyElement, type Method, type Transport } from "./transport.js";
 import { evidenceCodec } from "./votes.js";
 
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
@@ -175,6 +176,21 @@ const METHODS = {
     request: bytes,
     response: struct({ submissionHash: hashCodec, decisions: list(decisionCodec), signature: signatureCodec }),
   },
+  getAnnouncements: {
+    id: 12,
+    request: hashCodec,
+    response: list(
+      prefixed(
+        1,
+        struct({
+          serial: varint,
+          operator: operatorRecordCodec,
+          revokedNames: list(string),
+          signature: signatureCodec,
+        }),
+      ),
+    ),
+  },
   getTime: { id: 310, request: hashCodec, response: struct({ height: varint, signature: signatureCodec }) },
   getAccount: {
     id: 314,
@@ -248,21 +264,24 @@ function validateKeys(operation: Operation): Operation {
   }
 }
 
+export function createOperationBody(signer: Hex, operation: Operation): OperationBody {
+  return { signer, nonce: BigInt(`0x${generateHex(8)}`), operation: validateKeys(operation) };
+}
+
 /** Signs with a random nonce. To retry, submit the returned object again: the ledger runs it once. */
 export function signOperation(networkId: Hex, key: SigningKey, operation: Operation): SignedOperation {
-  const body = { signer: key.publicKey, nonce: randomBytes(8).readBigUInt64BE(), operation: validateKeys(operation) };
+  const body = createOperationBody(key.publicKey, operation);
   return { body, signature: key.sign(computeOperationId(networkId, body)) };
 }
 
-export type LedgerOptions = {
+export type LedgerOptions = TransportOptions & {
   /** The time for which each call is retried. Default: 30,000. */
   timeoutMillis?: number;
-  transport?: Transport;
 };
 
 export type ReaderOptions = {
   /** Decides what a private network lets this client read. Without it, only public data. */
-  readerKey?: SigningKey;
+  readerKey?: Signer;
 };
 
 /** Every method is idempotent, and is retried with the same bytes until its timeout. */
@@ -273,7 +292,8 @@ export class Ledger {
 
   constructor(network: Network, options: LedgerOptions & ReaderOptions = {}) {
     this.#network = network;
-    const { readerKey, transport = new TlsTransport() } = options;
+    const { readerKey } = options;
+    const transport = createTransport(network, options);
     this.#transport = readerKey ? new KeyProofTransport(transport, network.networkId, readerKey) : transport;
     this.#timeoutMillis = options.timeoutMillis ?? 30_000;
   }
@@ -291,7 +311,7 @@ export class Ledger {
 
   async getTimeMillis(): Promise<bigint> {
     const { networkId, genesisTimeMillis, batchIntervalMillis } = this.#network;
-    const nonce = randomBytes(32).toString("hex");
+    const nonce = generateHex(32);
     const { height, signature } = await this.#call(this.#network.getRegistryPartition(), METHODS.getTime, nonce);
     this.#requireSignature(computeHash(networkId, "ledger/time", nonce, encode(varint, height)), signature);
     return genesisTimeMillis + height * batchIntervalMillis;
@@ -354,6 +374,16 @@ export class Ledger {
   /** Returns all committees, including those registered after genesis, and evidence against each convicted operator. */
   getRegistry() {
     return this.#call(this.#network.getRegistryPartition(), METHODS.getRegistry, undefined);
+  }
+
+  /** Returns the current addresses and CA of each operator that has changed them. */
+  async getAnnouncedOperators(): Promise<OperatorRecord[]> {
+    const announcements = await this.#call(
+      this.#network.getRegistryPartition(),
+      METHODS.getAnnouncements,
+      "00".repeat(32),
+    );
+    return announcements.map(({ operator }) => operator);
   }
 
   close(): void {

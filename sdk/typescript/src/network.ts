@@ -1,7 +1,8 @@
-import { readFile } from "node:fs/promises";
+import { platform } from "#platform";
 import { encode, type Hex, requireValid } from "./codec.js";
-import { computeHash, hashCodec, keyCodec } from "./crypto.js";
+import { computeHash, keyCodec } from "./crypto.js";
 import { type Committee, committeeCodec } from "./objects.js";
+import { registerNetworkId } from "./payment-codec.js";
 import type { Endpoint } from "./transport.js";
 import type { TrustAnchors } from "./verifier.js";
 
@@ -34,13 +35,13 @@ export function computeKeyHash(networkId: Hex, key: Hex): bigint {
 
 /** Returns the server of `organization` at `host:port`, or `undefined` if `address` is malformed. */
 export function parseAddress(
-  { organization, caCertificate }: Pick<Endpoint, "organization" | "caCertificate">,
+  { organization, caCertificate, attester }: Omit<Endpoint, "host" | "port">,
   address: string,
 ): Endpoint | undefined {
   const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
   return host === undefined || Number(port) > 65_535
     ? undefined
-    : { organization, host, port: Number(port), caCertificate };
+    : { organization, host, port: Number(port), caCertificate, ...(attester && { attester }) };
 }
 
 function parseEndpoint(file: NetworkFile, text: string): Endpoint {
@@ -73,7 +74,7 @@ export class Network implements TrustAnchors {
 
   constructor(file: NetworkFile) {
     const { parameters } = file;
-    encode(hashCodec, parameters.network_id);
+    registerNetworkId(parameters.network_id);
     encode(keyCodec, parameters.ledger_key);
     for (const committee of file.committees) encode(committeeCodec, committee);
     this.networkId = parameters.network_id;
@@ -81,22 +82,26 @@ export class Network implements TrustAnchors {
     this.committees = file.committees;
     this.operators = (file.operators ?? []).map(({ key, seed_endpoints }) => ({
       key,
-      seeds: seed_endpoints.map((seed) => parseEndpoint(file, seed)),
+      seeds: seed_endpoints.map((seed) => ({ ...parseEndpoint(file, seed), attester: { key, partitionIndex: 0 } })),
     }));
     this.genesisTimeMillis = BigInt(parameters.genesis_time_millis);
     this.batchIntervalMillis = BigInt(parameters.batch_interval_millis);
     this.confirmationDepth = BigInt(parameters.confirmation_depth);
     this.acceptMarginMillis = BigInt(parameters.accept_margin_millis);
     this.lockLifetimeMillis = BigInt(parameters.lock_lifetime_millis);
-    this.#partitions = file.ledger_partitions.map(({ primary }) => parseEndpoint(file, primary));
+    this.#partitions = file.ledger_partitions.map(({ primary }, partitionIndex) => ({
+      ...parseEndpoint(file, primary),
+      attester: { key: this.ledgerKey, partitionIndex },
+    }));
     this.#gatewayGroups = file.gateway_groups.map(({ members }) =>
       members.map((member) => parseEndpoint(file, member)),
     );
     requireValid(this.committees.length > 0 && this.#partitions.length > 0, "committees or ledger_partitions is empty");
   }
 
+  /** In a browser, `path` is a URL. */
   static async load(path: string): Promise<Network> {
-    const text = await readFile(path, "utf8");
+    const text = await platform.readText(path);
     try {
       return new Network(JSON.parse(text.replace(BYTE_ORDER_MARK, "")));
     } catch (cause) {

@@ -4,6 +4,7 @@ import {
   type Codec,
   constrain,
   count,
+  either,
   encode,
   fixedHex,
   type Hex,
@@ -26,7 +27,9 @@ export type Lock = { terms: LockTerms; amount: bigint; fundingId: Hex };
 export type BatchHeader = { height: bigint; timeMillis: bigint; previousHash: Hex; lockRoot: Hex; contentRoot: Hex };
 export type SignedHeader = { header: BatchHeader; confirmed: boolean; signature: Hex };
 export type MerklePath = { directions: bigint; siblings: readonly Hex[] };
-export type LockProof = { path: MerklePath; signedHeader: SignedHeader };
+export type MerkleProof = { path: MerklePath; signedHeader: SignedHeader };
+export type SignedProof = { lockNumber: bigint; signature: Hex };
+export type LockProof = MerkleProof | SignedProof;
 export type ProvenLock = { lock: Lock; proof: LockProof };
 export type Input = { lockId: Hex; offset: bigint; amount: bigint };
 export type Payee = { kind: "account"; account: Hex } | { kind: "lock"; terms: LockTerms };
@@ -92,9 +95,12 @@ const merklePathCodec: Codec<MerklePath> = {
   },
 };
 
-export const lockProofCodec = prefixed(
-  1,
-  struct<LockProof>({ path: merklePathCodec, signedHeader: signedHeaderCodec }),
+export const signedProofCodec = struct<SignedProof>({ lockNumber: varint, signature: signatureCodec });
+
+export const lockProofCodec: Codec<LockProof> = either(
+  struct<MerkleProof>({ path: merklePathCodec, signedHeader: signedHeaderCodec }),
+  signedProofCodec,
+  (proof) => "path" in proof,
 );
 
 export const provenLockCodec = struct<ProvenLock>({ lock: lockCodec, proof: lockProofCodec });
@@ -114,7 +120,7 @@ const inputsCodec = constrain(
   "a spend needs 1 to 8 inputs in strictly ascending order of lockId, whose sum is below 2^63",
 );
 
-const payeeCodec = union<Payee>({
+export const payeeCodec = union<Payee>({
   account: [1, struct({ account: keyCodec })],
   lock: [2, struct({ terms: lockTermsCodec })],
 });
@@ -134,12 +140,6 @@ export const spendCodec = prefixed(
 
 export const signedSpendCodec = struct<SignedSpend>({ spend: spendCodec, signature: signatureCodec });
 
-export const paymentCodec = constrain(
-  struct<Payment>({ signedSpend: signedSpendCodec, locks: list(provenLockCodec, MAX_INPUT_COUNT) }),
-  ({ signedSpend, locks }) => locks.length === signedSpend.spend.inputs.length,
-  "a payment needs one lock per input",
-);
-
 export const invoiceCodec = prefixed(
   1,
   struct<Invoice>({ payee: keyCodec, amount: amountCodec, paymentId: paymentIdCodec }),
@@ -151,6 +151,11 @@ export function sumAmounts(items: readonly { amount: bigint }[]): bigint {
 
 export function computeLockId(networkId: Hex, lock: Lock): Hex {
   return computeHash(networkId, "lock", encode(lockCodec, lock));
+}
+
+export function matchesInput(networkId: Hex, lock: Lock, spend: Spend, inputIndex: number): boolean {
+  const hasSpendTerms = lock.terms.owner === spend.owner && lock.terms.committeeId === spend.committeeId;
+  return hasSpendTerms && spend.inputs[inputIndex]?.lockId === computeLockId(networkId, lock);
 }
 
 export function computeSpendId(networkId: Hex, spend: Spend): Hex {

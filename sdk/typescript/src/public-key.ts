@@ -1,5 +1,5 @@
-import { createHash } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { computeSha256 } from "#primitives";
 import { encode, type Hex, parseHex, requireValid } from "./codec.js";
 import { keyCodec } from "./crypto.js";
 
@@ -13,9 +13,9 @@ function hasPrimeOrder(key: Hex): boolean {
 
 /** Returns the form for people to copy. Letter `i` is in upper case if bit `i` of the SHA-256 of the point is set. */
 export function formatPublicKey(key: Hex): string {
-  const digest = createHash("sha256").update(parseHex(key)).digest();
+  const digest = computeSha256(parseHex(key));
   return [...key]
-    .map((digit, index) => (digest.readUInt8(index >> 3) & (0x80 >> (index & 7)) ? digit.toUpperCase() : digit))
+    .map((digit, index) => ((digest[index >> 3] as number) & (0x80 >> (index & 7)) ? digit.toUpperCase() : digit))
     .join("");
 }
 

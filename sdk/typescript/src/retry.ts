@@ -1,4 +1,3 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { CallError } from "./transport.js";
 
 /** The longest delay that a timer of Node.js supports. */
@@ -18,6 +17,15 @@ export class Deadline {
   get remainingMillis(): number {
     return Math.max(0, this.#endMillis - performance.now());
   }
+}
+
+export function sleep(delayMillis: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMillis));
+}
+
+/** Does not keep a Node.js process alive. */
+export function sleepInBackground(delayMillis: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMillis).unref?.());
 }
 
 /** Exponential from `firstMillis` to `maxMillis`, with jitter. */

@@ -1,8 +1,7 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import type { Credential, GatewayClient, SettlementOutcome } from "./gateway.js";
 import type { Payment } from "./objects.js";
 import { isRetryable } from "./refusals.js";
-import { computeBackoffMillis } from "./retry.js";
+import { computeBackoffMillis, sleepInBackground } from "./retry.js";
 import { CallError, type Endpoint } from "./transport.js";
 
 const MAX_BATCH_SIZE = 128;
@@ -61,9 +60,7 @@ export class ReversalQueue {
     const failedGateways: Endpoint[] = [];
     for (let failureCount = 0; this.#payments.size > 0;) {
       if (failureCount > 0 || this.#payments.size < MAX_BATCH_SIZE) {
-        await sleep(computeBackoffMillis(failureCount, FIRST_DELAY_MILLIS, MAX_DELAY_MILLIS), undefined, {
-          ref: false,
-        });
+        await sleepInBackground(computeBackoffMillis(failureCount, FIRST_DELAY_MILLIS, MAX_DELAY_MILLIS));
       }
       if (this.#isStopped) return;
       const batch = this.#selectBatch(failureCount > 0);

@@ -1,4 +1,4 @@
-import { type Codec, encode } from "./codec.js";
+import { type Codec, encode, formatHex } from "./codec.js";
 import type { Change, Store } from "./store.js";
 
 /** A map in memory whose mutators return the change that makes them durable. */
@@ -22,7 +22,8 @@ export class Table<T> {
   /** Like `set`, with no change if the entry has this value already. */
   update(key: string, value: T): Change[] {
     const previous = this.entries.get(key);
-    const isEqual = previous !== undefined && !Buffer.compare(encode(this.codec, previous), encode(this.codec, value));
+    const isEqual =
+      previous !== undefined && formatHex(encode(this.codec, previous)) === formatHex(encode(this.codec, value));
     return isEqual ? [] : [this.set(key, value)];
   }
 

@@ -9,23 +9,23 @@ import {
   type Refund,
   type SettlementOutcome,
 } from "./gateway.js";
+import { createTransport, type TransportOptions } from "./https-transport.js";
 import type { Network } from "./network.js";
 import {
   type Invoice,
   invoiceCodec,
   type Payment,
   type PaymentId,
-  paymentCodec,
   type Spend,
   spendCodec,
   sumAmounts,
 } from "./objects.js";
+import { paymentCodec } from "./payment-codec.js";
 import type { RefusalCode } from "./refusals.js";
 import { Deadline, retryUntil } from "./retry.js";
 import { ReversalQueue } from "./reversals.js";
 import { type Change, Store } from "./store.js";
 import { UptimeClock } from "./terminal-clock.js";
-import { TlsTransport, type Transport } from "./transport.js";
 
 const INTENT_PREFIX = "intent/";
 const OUTCOME_PREFIX = "outcome/";
@@ -40,11 +40,11 @@ const DEFAULT_CALL_TIMEOUT_MILLIS = 30_000;
 export type TapOutcome = Exclude<PaymentOutcome, { kind: "pending" }>;
 export type TapRecord = { state: "pending" | "accepted" | "reversed"; spend: Spend };
 
-export type TerminalOptions = GatewayOptions & {
-  /** Required with a merchant's own API key, which names no terminal. */
-  terminalId?: bigint;
-  transport?: Transport;
-};
+export type TerminalOptions = GatewayOptions &
+  TransportOptions & {
+    /** Required with a merchant's own API key, which names no terminal. */
+    terminalId?: bigint;
+  };
 
 export type SubmitOptions = {
   /** Default: 300. */
@@ -112,10 +112,10 @@ export class Terminal {
     );
   }
 
-  /** Opens or creates the store in `directory`, and resumes its reversals. */
+  /** Opens or creates the store at `location`, and resumes its reversals. */
   static async open(
     network: Network,
-    directory: string,
+    location: string,
     apiKey: string,
     options: TerminalOptions = {},
   ): Promise<Terminal> {
@@ -126,9 +126,9 @@ export class Terminal {
         `terminalId=${options.terminalId} does not fit an apiKey of terminal=${credential.terminalId ?? "merchant"}`,
       );
     }
-    const gateways = new GatewayClient(network, options.transport ?? new TlsTransport(), options);
+    const gateways = new GatewayClient(network, createTransport(network, options), options);
     const identity = `format 1, terminal ${terminalId} of merchant ${credential.merchant} on network ${network.networkId}`;
-    const store = await Store.open(directory, identity, true);
+    const store = await Store.open(location, identity, true);
     const oldestNonce = (await store.findFirstKey(OUTCOME_PREFIX)) ?? "0";
     const clock = await UptimeClock.load(store, Number.parseInt(oldestNonce.slice(0, NONCE_TIME_DIGITS), 16));
     const terminal = new Terminal(terminalId, credential, store, clock, gateways);

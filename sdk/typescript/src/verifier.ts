@@ -1,15 +1,17 @@
-import { encode, type Hex } from "./codec.js";
+import { encode, type Hex, struct, varint } from "./codec.js";
 import { computeHash, verifySignature } from "./crypto.js";
 import {
   batchHeaderCodec,
   type Committee,
   computeLockId,
   computeSpendId,
+  type Input,
   type LockProof,
+  matchesInput,
   type Payment,
-  paymentCodec,
   type Spend,
 } from "./objects.js";
+import { paymentCodec } from "./payment-codec.js";
 import type { RefusalCode } from "./refusals.js";
 import {
   type Bundle,
@@ -18,7 +20,9 @@ import {
   computeVoteRoot,
   type Evidence,
   listSpendIndexes,
+  listVotedSpends,
   type SignedRoot,
+  statementFields,
 } from "./votes.js";
 
 /** What a verifier trusts. A `Network` has these fields. */
@@ -33,6 +37,10 @@ export type CertificateVerdict = Verdict<{ spendId: Hex; spend: Spend; voters: H
 export type Equivocation = { operator: Hex; spendIds: Hex[] };
 
 export function verifyLockProof({ networkId, ledgerKey }: TrustAnchors, lockId: Hex, proof: LockProof): boolean {
+  if ("lockNumber" in proof) {
+    const message = computeHash(networkId, "lock/proof", lockId, encode(varint, proof.lockNumber));
+    return verifySignature(ledgerKey, message, proof.signature);
+  }
   const { header, confirmed, signature } = proof.signedHeader;
   let node = computeHash(networkId, "leaf", lockId);
   for (const [level, sibling] of proof.path.siblings.entries()) {
@@ -50,8 +58,7 @@ export function verifyPayment(anchors: TrustAnchors, payment: Payment): Verdict<
   const { spend, signature } = payment.signedSpend;
   for (const [index, { lock }] of payment.locks.entries()) {
     const input = spend.inputs[index];
-    const hasSpendTerms = lock.terms.owner === spend.owner && lock.terms.committeeId === spend.committeeId;
-    if (input?.lockId !== computeLockId(anchors.networkId, lock) || !hasSpendTerms) {
+    if (input === undefined || !matchesInput(anchors.networkId, lock, spend, index)) {
       return { valid: false, code: "lock_mismatch" };
     }
     if (input.offset + input.amount > lock.amount) return { valid: false, code: "range_out_of_bounds" };
@@ -103,11 +110,24 @@ export function verifyCertificate(anchors: TrustAnchors, certificate: Certificat
   return verifyBundle(anchors, certificate)[0] as CertificateVerdict;
 }
 
-function hasOverlap(first: Spend, second: Spend): boolean {
-  return first.inputs.some((a) =>
-    second.inputs.some(
-      (b) => a.lockId === b.lockId && a.offset < b.offset + b.amount && b.offset < a.offset + a.amount,
-    ),
+function hasOverlap(first: readonly Input[], second: readonly Input[]): boolean {
+  return first.some((a) =>
+    second.some((b) => a.lockId === b.lockId && a.offset < b.offset + b.amount && b.offset < a.offset + a.amount),
+  );
+}
+
+function hasContradiction(networkId: Hex, evidence: Evidence, operator: Hex, spendIds: readonly Hex[]): boolean {
+  const { inputs } = evidence.first;
+  if ("second" in evidence) return spendIds[0] !== spendIds[1] && hasOverlap(inputs, evidence.second.inputs);
+  const { statement } = evidence;
+  const deniedRanges = statement.entries
+    .filter(({ spendId }) => spendId !== spendIds[0])
+    .map((entry) => ({ ...entry, lockId: statement.range.lockId }));
+  const message = computeHash(networkId, "statement", encode(struct(statementFields), statement));
+  return (
+    statement.operator === operator &&
+    hasOverlap(inputs, deniedRanges) &&
+    verifySignature(operator, message, statement.signature)
   );
 }
 
@@ -116,17 +136,16 @@ export function verifyEvidence(
   { networkId }: Pick<TrustAnchors, "networkId">,
   evidence: Evidence,
 ): Equivocation | undefined {
-  const { first, second, roots } = evidence;
-  const spendIds = [first, second].map((spend) => computeSpendId(networkId, spend));
+  const { roots } = evidence;
+  const spendIds = listVotedSpends(evidence).map((spend) => computeSpendId(networkId, spend));
   const operator = roots[0]?.operator;
   const isValid =
     operator !== undefined &&
-    spendIds[0] !== spendIds[1] &&
-    hasOverlap(first, second) &&
+    hasContradiction(networkId, evidence, operator, spendIds) &&
     roots
       .flatMap(({ tree }) => listSpendIndexes(tree))
       .sort()
-      .join() === "0,1" &&
+      .join() === [...spendIds.keys()].join() &&
     roots.every((root) => root.operator === operator && verifyRoot(networkId, root, spendIds));
   return isValid ? { operator, spendIds } : undefined;
 }

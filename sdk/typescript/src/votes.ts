@@ -3,16 +3,28 @@ import {
   type Codec,
   constrain,
   count,
+  either,
   type Hex,
   list,
   prefixed,
   requireValid,
   struct,
   u8,
+  varint,
 } from "./codec.js";
 import { computeHash, hashCodec, keyCodec, signatureCodec } from "./crypto.js";
-import { MAX_COMMITTEE_SIZE, type SignedSpend, type Spend, signedSpendCodec, spendCodec } from "./objects.js";
+import {
+  amountCodec,
+  type Input,
+  inputCodec,
+  MAX_COMMITTEE_SIZE,
+  type SignedSpend,
+  type Spend,
+  signedSpendCodec,
+  spendCodec,
+} from "./objects.js";
 
+const MAX_STATEMENT_ENTRIES = 32;
 const MAX_BRANCH_DEPTH = 16;
 const MAX_VOTES_PER_SPEND = 2 * MAX_COMMITTEE_SIZE;
 const [BRANCH_TAG, PRUNED_TAG, VOTE_TAG] = [0, 1, 2];
@@ -25,7 +37,16 @@ export type SignedRoot = { operator: Hex; signature: Hex; tree: VoteTree };
 export type Bundle = { spends: readonly SignedSpend[]; roots: readonly SignedRoot[] };
 /** A bundle with one spend. */
 export type Certificate = Bundle;
-export type Evidence = { first: Spend; second: Spend; roots: readonly SignedRoot[] };
+/** An operator's records of the lock of `range`. An entry denies every other spend of its coins. */
+export type Statement = {
+  operator: Hex;
+  range: Input;
+  entries: readonly { offset: bigint; amount: bigint; spendId: Hex }[];
+  signature: Hex;
+};
+export type DoubleVote = { first: Spend; second: Spend; roots: readonly SignedRoot[] };
+export type DeniedVote = { first: Spend; roots: readonly SignedRoot[]; statement: Statement };
+export type Evidence = DoubleVote | DeniedVote;
 
 function readVoteTree(reader: ByteReader, depth: number): VoteTree {
   const tag = u8.read(reader);
@@ -82,11 +103,25 @@ export const certificateCodec = constrain(
   "a certificate has one spend",
 );
 
-export const evidenceCodec = constrain(
-  prefixed(1, struct<Evidence>({ first: spendCodec, second: spendCodec, roots: rootsCodec })),
-  ({ roots }) => hasVoteCounts(roots, 2, 1, 1),
-  "evidence needs exactly one vote for each of its two spends",
+export const statementFields = {
+  range: inputCodec,
+  entries: list(struct({ offset: varint, amount: amountCodec, spendId: hashCodec }), MAX_STATEMENT_ENTRIES),
+};
+const statementCodec = struct<Statement>({ operator: keyCodec, ...statementFields, signature: signatureCodec });
+
+export const evidenceCodec: Codec<Evidence> = constrain(
+  either(
+    struct<DoubleVote>({ first: spendCodec, second: spendCodec, roots: rootsCodec }),
+    struct<DeniedVote>({ first: spendCodec, roots: rootsCodec, statement: statementCodec }),
+    (evidence) => "second" in evidence,
+  ),
+  (evidence) => hasVoteCounts(evidence.roots, listVotedSpends(evidence).length, 1, 1),
+  "evidence needs exactly one vote for each of its spends",
 );
+
+export function listVotedSpends(evidence: Evidence): Spend[] {
+  return "second" in evidence ? [evidence.first, evidence.second] : [evidence.first];
+}
 
 export function listSpendIndexes(tree: VoteTree): number[] {
   if (tree.kind === "branch") return [...listSpendIndexes(tree.left), ...listSpendIndexes(tree.right)];

@@ -119,3 +119,24 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
   }
   return balance;
 }
+
+/** Says why `amount` cannot be paid now, and what to do next. */
+export function describeShortage(
+  { spendable, pending, account, unsettled, awaitingReclaim }: Balance,
+  amount: bigint,
+): string {
+  if (spendable >= amount) {
+    return `the balance of ${spendable} is in too many parts to pay ${amount} at once; synchronize the wallet, which merges them`;
+  }
+  const remedies: [bigint, string][] = [
+    [pending, "more is on its way, so try again when it has arrived"],
+    [account, "is in the account, so fund the wallet from it"],
+    [unsettled, "returns if its payments fail"],
+    [awaitingReclaim, "returns at its fallback time"],
+  ];
+  const hints = remedies.flatMap(([otherAmount, text]) => (otherAmount > 0n ? `${otherAmount} ${text}` : []));
+  const needsTopUp = spendable + pending + account < amount;
+  return [`the wallet can pay ${spendable} of ${amount}`, ...hints, ...(needsTopUp ? ["add money first"] : [])].join(
+    "; ",
+  );
+}

@@ -22,7 +22,6 @@ export class Committees {
     readonly registry: Registry,
     readonly guarantors: GuarantorClient,
   ) {
-    guarantors.addOperators(registry.operators);
     this.#convicted = new Set(
       registry.convictions.map((evidence) => verifyEvidence(guarantors.network, evidence)?.operator),
     );
@@ -74,30 +73,37 @@ export class Committees {
   }
 
   /** A few convictions in a wide committee are no reason to move, since all of its wallets would do so at once. */
-  shouldMove(source: Committee, target: Committee, owner: Hex): boolean {
+  shouldMove(source: Committee, target: Committee, owner: Hex, isRequested: boolean): boolean {
     const isBetter = !this.#isCompromised(target) || this.#countConvictions(target) < this.#countConvictions(source);
     const keyHash = computeKeyHash(this.guarantors.network.networkId, owner);
     const isDue = this.registry.migrations.some(
       ({ committeeId, endKeyHash }) => committeeId === source.id && keyHash < endKeyHash,
     );
-    return this.#canCertify(source) && (isDue || (this.#isCompromised(source) && isBetter));
+    return this.#canCertify(source) && (isRequested || isDue || (this.#isCompromised(source) && isBetter));
   }
 
   /**
-   * Returns how far each lock is signed, or 0 without a quorum. It takes the (2k - n)-th highest answer, which fewer liars
+   * Returns how far each lock is signed, or nothing without a quorum. It takes the (2k - n)-th highest answer, which fewer liars
    * cannot raise; but at least the second-highest, and no lower one than leaves k members clear of the coins above it.
+   * For a restored lock it takes one that covers every certified spend even if all silent members have voted for it.
    */
-  async fetchOffsets(committee: Committee, owner: Hex, lockIds: readonly Hex[]): Promise<bigint[]> {
+  async fetchOffsets(
+    committee: Committee,
+    owner: Hex,
+    lockIds: readonly Hex[],
+    isRestored: (lockId: Hex) => boolean,
+  ): Promise<(bigint | undefined)[]> {
     const { id: committeeId, threshold, operators } = committee;
-    const rank = Math.min(Math.max(2, 2 * threshold - operators.length), operators.length - threshold + 1);
+    const maxRank = Math.min(Math.max(2, 2 * threshold - operators.length), operators.length - threshold + 1);
     const fetchChunk = async (chunk: readonly Hex[]) => {
       const results = await this.#askMembers(committee, GRACE_PERIOD_MILLIS, (operator) =>
         this.guarantors.getOffsets(operator, { committeeId, owner }, chunk),
       );
       const reports = results.filter((offsets) => offsets !== undefined);
-      return chunk.map((_, index) => {
+      return chunk.map((lockId, index) => {
         const offsets = reports.map((report) => report[index] as bigint).sort((a, b) => Number(b - a));
-        return offsets.length >= threshold ? (offsets[rank - 1] as bigint) : 0n;
+        const rank = isRestored(lockId) ? Math.min(maxRank, offsets.length - (operators.length - threshold)) : maxRank;
+        return offsets.length >= threshold ? offsets[rank - 1] : undefined;
       });
     };
     return (await Promise.all(splitIntoChunks(lockIds, MAX_QUERY_LOCKS).map(fetchChunk))).flat();
@@ -136,7 +142,7 @@ export class Committees {
   async #askMembers<R>(committee: Committee, gracePeriodMillis: number, ask: (operator: Hex) => Promise<R>) {
     const operators = committee.operators.filter((operator) => !this.#convicted.has(operator));
     const results: (R | undefined)[] = operators.map(() => undefined);
-    let timer: NodeJS.Timeout | undefined;
+    let timer: ReturnType<typeof setTimeout> | undefined;
     let answerCount = 0;
     await new Promise((resolve, reject) => {
       const askMember = async (operator: Hex, index: number) => {

@@ -6,8 +6,9 @@ export class WalletError extends Error {
 
   constructor(
     readonly code: LedgerOutcome | "payment_id_reused" | "no_committee",
-    message: string,
+    /** The message without the code. */
+    readonly explanation: string,
   ) {
-    super(`${code}: ${message}`);
+    super(`${code}: ${explanation}`);
   }
 }

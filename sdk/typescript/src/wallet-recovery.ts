@@ -2,12 +2,18 @@ import { encode, type Hex } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import type { Ledger } from "./ledger.js";
 import type { Network } from "./network.js";
+import type { ProvenLock } from "./objects.js";
 import { computeSpendId, type Input, inputCodec, type Payment, type Spend, sumAmounts } from "./objects.js";
+import { Deadline } from "./retry.js";
+import { CallError } from "./transport.js";
 import { CoinSet } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
 import { canCertify, excludeOverlaps, excludeSpend, type Probe, planRecovery } from "./wallet-probe.js";
 import { isOverdue } from "./wallet-refresh.js";
 import { getSpend, listHeldInputs, type PaymentRecord, type WaitingRange, type WalletState } from "./wallet-state.js";
+import type { TransferSender } from "./wallet-transfers.js";
+
+const COMPLETION_TIMEOUT_MILLIS = 3_000;
 
 /** The overdue coins of one payment or, without `payment`, those of a lock that another device has signed. */
 type Candidate = { committeeId: number; payment: Payment | undefined; ranges: Input[]; probes: Probe[] };
@@ -122,4 +128,36 @@ export class RangeRecovery {
     actions.recoveries.push(...recoveries.map(deriveSpend));
     actions.waitingRanges.push(...waitingRanges);
   }
+}
+
+/** Sends the new recovery spends together with the pending transfers. The next call repeats what fails. */
+export async function recoverRanges(transfers: TransferSender, committees: Committees): Promise<void> {
+  const { context } = transfers;
+  const { gateways, ledger, network, owner, signer, state } = context;
+  const recovery = new RangeRecovery(network, ledger, committees, state, owner);
+  const { recoveries, reversedPayments, waitingRanges } = await recovery.planActions(context.computeMinFallbackTime());
+  const signedSpends = await Promise.all(
+    recoveries.map(async (spend) => ({
+      spend,
+      signature: await signer.sign(computeSpendId(network.networkId, spend)),
+    })),
+  );
+  // An unsettled recovery spend is sent again only if this round derives it again: its tap may have been reversed since.
+  const changes = transfers
+    .listPending()
+    .filter(([, record]) => isRecovery(network.networkId, record))
+    .map(([key]) => state.payments.delete(key));
+  for (const signedSpend of signedSpends) {
+    const locks = signedSpend.spend.inputs.map(({ lockId }) => state.locks.entries.get(lockId) as ProvenLock);
+    changes.push(...state.trackPayment(signedSpend.spend.paymentId.nonce, { signedSpend, locks }, "transfer"));
+  }
+  await state.write([...changes, ...state.updateSummary({ waitingRanges })]);
+  await Promise.all([
+    transfers.submitPending(),
+    ...reversedPayments.map((payment) =>
+      gateways.completeSpend(payment, new Deadline(COMPLETION_TIMEOUT_MILLIS)).catch((error) => {
+        if (!(error instanceof CallError)) throw error;
+      }),
+    ),
+  ]);
 }

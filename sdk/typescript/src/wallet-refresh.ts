@@ -11,11 +11,16 @@ import { WalletError } from "./wallet-error.js";
 import { getMaximum, getMinimum, getSpend, listHeldInputs, paysOwner, type WalletState } from "./wallet-state.js";
 
 const RETENTION_MILLIS = 24n * 3_600_000n;
+const PAYING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "claimed"];
 const CONSUMING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "returned"];
 
 /** Returns whether a terminal and its gateway have had time to settle what was signed at `signedAtMillis`. */
 export function isOverdue(network: Network, { clock }: WalletState, signedAtMillis: bigint): boolean {
   return clock.timeMillis - signedAtMillis >= computeRecoveryDelayMillis(network);
+}
+
+export function reachesPayee({ certificate, reversal }: Pick<SpendDetails, "certificate" | "reversal">): boolean {
+  return reversal === undefined && PAYING_OUTCOMES.includes(certificate?.outcome);
 }
 
 /** One reading of a wallet's account, locks and spends from the ledger. */
@@ -34,9 +39,9 @@ export class Refresh {
   /**
    * The time is read first, so that the locks are at least as new. The spends are read last, and show which coins left the
    * locks for a credit that the account did not include. All answers are applied in one turn, so no balance counts a coin
-   * twice.
+   * twice. Returns the statuses of the locks.
    */
-  async run(): Promise<void> {
+  async run(): Promise<LockStatus[]> {
     const { state, ledger } = this;
     await state.write([state.clock.setTime(await ledger.getTimeMillis()), ...this.#correctFutureTimes()]);
     const account = await ledger.getAccountDetails(this.owner);
@@ -51,8 +56,10 @@ export class Refresh {
 
     const changes = [
       ...spends.flatMap(({ spend, details }) => this.#addOwnNewLock(spend, details)),
-      ...statuses.flatMap((status) => this.#mergeLock(status)),
+      ...statuses.flatMap((status) => [...this.#recordArrival(status), ...this.#mergeLock(status)]),
+      ...state.scans.update("locks", true),
       ...spends.flatMap(({ spend, details }) => this.#addSettledRanges(spend, details)),
+      ...spends.flatMap(({ spend, details }) => this.#recordOutcome(spend, details)),
       ...spends.flatMap(({ key, details, amount, owed }) => this.#updateRecord(key, details, amount + owed > 0n)),
       ...this.#deleteOldRecords(),
       ...state.updateSummary({
@@ -63,8 +70,9 @@ export class Refresh {
       }),
     ];
     await state.write(changes);
-    await this.#resynchronizeOffsets();
+    await this.#resynchronizeOffsets(statuses);
     await state.write([...state.locks.entries].flatMap(([id, { nextOffset }]) => this.#observeOffset(id, nextOffset)));
+    return statuses;
   }
 
   /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
@@ -96,11 +104,29 @@ export class Refresh {
     return locks.entries.has(lockId) ? [] : [locks.set(lockId, { lock, proof: undefined, nextOffset: 0n })];
   }
 
+  #recordArrival({ lock, proof }: LockStatus): Change[] {
+    const { history, locks, restoredLocks, scans } = this.state;
+    const lockId = computeLockId(this.network.networkId, lock);
+    if (locks.entries.has(lockId)) return proof === undefined ? [] : history.setStatus(lockId, "completed");
+    return [
+      ...(scans.entries.size === 0 ? [restoredLocks.set(lockId, true)] : []),
+      ...history.addEntry({ id: lock.fundingId, kind: "received", status: "completed", amount: lock.amount }),
+    ];
+  }
+
+  #recordOutcome(spend: Spend, details: SpendDetails): Change[] {
+    const spendId = computeSpendId(this.network.networkId, spend);
+    if (reachesPayee(details)) return this.state.history.setStatus(spendId, "completed");
+    const hasFailed = details.reversal !== undefined || sumUnspentCoins(this.state, spend) < sumAmounts(spend.inputs);
+    return hasFailed ? this.state.history.setStatus(spendId, "failed") : [];
+  }
+
+  /** A restored lock gets its proof, and so can pay, only when the guarantors have told its offset. */
   #mergeLock({ lock, proof, spentRanges, spentEnd, spentAmount, state: lockState }: LockStatus): Change[] {
-    const { locks, progress } = this.state;
+    const { locks, progress, restoredLocks } = this.state;
     const lockId = computeLockId(this.network.networkId, lock);
     if (lockState === "fully_spent" || lockState === "reclaimed")
-      return [locks.delete(lockId), progress.delete(lockId)];
+      return [locks.delete(lockId), progress.delete(lockId), restoredLocks.delete(lockId)];
     const record = locks.entries.get(lockId);
     const knownOffset = record?.nextOffset ?? 0n;
     if (knownOffset < spentEnd) this.#suspectLockIds.add(lockId);
@@ -108,7 +134,7 @@ export class Refresh {
     return [
       ...locks.update(lockId, {
         lock,
-        proof: record?.proof ?? proof,
+        proof: restoredLocks.entries.has(lockId) ? undefined : (record?.proof ?? proof),
         nextOffset: getMaximum(knownOffset, spentEnd),
       }),
       ...progress.update(lockId, { ...this.state.getProgress(lockId), settledRanges: spentRanges, hiddenAmount }),
@@ -180,18 +206,22 @@ export class Refresh {
     ];
   }
 
-  async #resynchronizeOffsets(): Promise<void> {
-    const { locks } = this.state;
+  async #resynchronizeOffsets(statuses: readonly LockStatus[]): Promise<void> {
+    const { locks, restoredLocks } = this.state;
+    const isRestored = (lockId: Hex) => restoredLocks.entries.has(lockId);
+    const proofsById = new Map(statuses.map(({ lock, proof }) => [computeLockId(this.network.networkId, lock), proof]));
     for (const committee of this.committees.registry.committees) {
-      const lockIds = [...this.#suspectLockIds].filter((lockId) => {
-        const record = locks.entries.get(lockId);
-        return record?.lock.terms.committeeId === committee.id && record.nextOffset < record.lock.amount;
+      const lockIds = [...locks.entries].flatMap(([lockId, { lock, nextOffset }]) => {
+        const isUnknown = isRestored(lockId) || (this.#suspectLockIds.has(lockId) && nextOffset < lock.amount);
+        return isUnknown && lock.terms.committeeId === committee.id ? lockId : [];
       });
-      const offsets = await this.committees.fetchOffsets(committee, this.owner, lockIds);
+      const offsets = await this.committees.fetchOffsets(committee, this.owner, lockIds, isRestored);
       const changes = lockIds.flatMap((lockId, index) => {
-        const [record, offset] = [locks.entries.get(lockId), offsets[index] as bigint];
-        if (record === undefined || offset <= record.nextOffset) return [];
-        return locks.set(lockId, { ...record, nextOffset: getMinimum(offset, record.lock.amount) });
+        const [record, offset] = [locks.entries.get(lockId), offsets[index]];
+        if (record === undefined || offset === undefined) return [];
+        const nextOffset = getMaximum(record.nextOffset, getMinimum(offset, record.lock.amount));
+        const update = locks.update(lockId, { ...record, proof: record.proof ?? proofsById.get(lockId), nextOffset });
+        return isRestored(lockId) ? [...update, restoredLocks.delete(lockId)] : update;
       });
       await this.state.write(changes);
     }

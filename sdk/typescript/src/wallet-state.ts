@@ -1,4 +1,5 @@
 import {
+  bool,
   bytes,
   count,
   decode,
@@ -21,21 +22,17 @@ import {
   type LockProof,
   lockCodec,
   lockProofCodec,
-  MAX_INPUT_COUNT,
   type Payment,
-  type ProvenLock,
-  paymentCodec,
   type Spend,
   spendCodec,
-  sumAmounts,
 } from "./objects.js";
+import { paymentCodec } from "./payment-codec.js";
 import type { Change, Store } from "./store.js";
 import { Table } from "./table.js";
 import { LedgerClock } from "./wallet-clock.js";
+import { History } from "./wallet-history.js";
 
 const SUMMARY_KEY = "account";
-/** The largest locks, which a merge leaves alone. One spend can take them, the merged lock and one more. */
-const UNMERGED_LOCK_COUNT = MAX_INPUT_COUNT - 2;
 const WAITING_REASONS = ["no_quorum", "held_by_operators", "completing_reversal", "conflict"] as const;
 
 /** Every coin below `nextOffset` may be signed already. */
@@ -80,7 +77,6 @@ type Summary = {
 };
 /** A payment prefers the committee with the lowest penalty, which is 0 for one that is not listed. */
 export type CommitteePenalty = { committeeId: number; penalty: number };
-export type Selection = { input: Input; provenLock: ProvenLock };
 
 const lockRecordCodec = struct<LockRecord>({ lock: lockCodec, proof: optional(lockProofCodec), nextOffset: varint });
 const lockProgressCodec = struct<LockProgress>({
@@ -125,6 +121,11 @@ export class WalletState {
     /** Funding operations without a receipt, by the ID of their lock. */
     readonly fundings: Table<SignedOperation>,
     readonly requests: Table<RequestRecord>,
+    /** By lock ID, the locks that the first scan has found. The key may have signed their coins before this store existed. */
+    readonly restoredLocks: Table<boolean>,
+    /** Has one entry once the wallet has listed its locks. */
+    readonly scans: Table<boolean>,
+    readonly history: History,
     readonly clock: LedgerClock,
     private readonly summaries: Table<Summary>,
   ) {}
@@ -137,6 +138,9 @@ export class WalletState {
       await Table.load(store, "payment/", paymentRecordCodec),
       await Table.load(store, "funding/", signedOperationCodec),
       await Table.load(store, "request/", prefixed(1, requestRecordCodec)),
+      await Table.load(store, "restored/", bool),
+      await Table.load(store, "scan/", bool),
+      await History.load(store),
       await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),
     );
@@ -145,6 +149,11 @@ export class WalletState {
   /** Writes any number of changes atomically: the writes of one turn share a commit. */
   async write(changes: readonly Change[]): Promise<void> {
     await Promise.all(splitIntoChunks(changes, 10_000).map((chunk) => this.store.write(...chunk)));
+  }
+
+  /** Resolves when every earlier write is durable, and rejects if the store has failed. */
+  awaitDurability(): Promise<void> {
+    return this.store.write();
   }
 
   getProgress(lockId: Hex): LockProgress {
@@ -204,80 +213,4 @@ export function paysOwner({ payee, owner }: Spend): boolean {
 /** Returns the inputs of `spend` whose locks are not closed. */
 export function listHeldInputs({ locks }: WalletState, spend: Spend): Input[] {
   return spend.inputs.filter(({ lockId }) => locks.entries.has(lockId));
-}
-
-/** Returns the unsigned remainder of each proven lock whose fallback time is after `minFallbackTimeMillis`. */
-export function listSpendableRanges(locks: ReadonlyMap<Hex, LockRecord>, minFallbackTimeMillis: bigint): Selection[] {
-  return [...locks].flatMap(([lockId, { lock, proof, nextOffset }]) =>
-    proof !== undefined && nextOffset < lock.amount && lock.terms.fallbackTimeMillis > minFallbackTimeMillis
-      ? [{ input: { lockId, offset: nextOffset, amount: lock.amount - nextOffset }, provenLock: { lock, proof } }]
-      : [],
-  );
-}
-
-function takeRanges(ranges: readonly Selection[], amount: bigint): Selection[] | undefined {
-  const selections: Selection[] = [];
-  for (const { input, provenLock } of ranges.slice(0, MAX_INPUT_COUNT)) {
-    const missingAmount = amount - sumAmounts(selections.map((selection) => selection.input));
-    if (input.amount >= missingAmount)
-      return [...selections, { input: { ...input, amount: missingAmount }, provenLock }];
-    selections.push({ input, provenLock });
-  }
-  return undefined;
-}
-
-/**
- * Returns inputs of one committee that sum to `amount`, in the order of their lock IDs. It prefers the lowest penalty,
- * then the locks that expire first, and takes the largest ones if those need too many inputs.
- */
-export function selectInputs(
-  ranges: readonly Selection[],
-  amount: bigint,
-  penalties: readonly CommitteePenalty[] = [],
-): Selection[] | undefined {
-  const getPenalty = (id: number) => penalties.find(({ committeeId }) => committeeId === id)?.penalty ?? 0;
-  const getTerms = (range: Selection) => range.provenLock.lock.terms;
-  const byExpiry = ranges.toSorted((a, b) => Number(getTerms(a).fallbackTimeMillis - getTerms(b).fallbackTimeMillis));
-  const committeeIds = [...new Set(byExpiry.map((range) => getTerms(range).committeeId))];
-  for (const committeeId of committeeIds.sort((a, b) => getPenalty(a) - getPenalty(b))) {
-    const candidates = byExpiry.filter((range) => getTerms(range).committeeId === committeeId);
-    const selections =
-      takeRanges(candidates, amount) ??
-      takeRanges(
-        candidates.toSorted((a, b) => Number(b.input.amount - a.input.amount)),
-        amount,
-      );
-    if (selections !== undefined) return selections.sort((a, b) => (a.input.lockId < b.input.lockId ? -1 : 1));
-  }
-  return undefined;
-}
-
-/**
- * Returns the inputs of the spends that move funds out of the committees for which `shouldMove` holds, and that merge
- * locks which are too many for one spend. Moving coins cannot pay, so a step leaves at most half of the funds pending.
- */
-export function planMoveStep(
-  state: WalletState,
-  minFallbackTimeMillis: bigint,
-  pendingAmount: bigint,
-  shouldMove: (committeeId: number) => boolean,
-): Selection[][] {
-  const ranges = listSpendableRanges(state.locks.entries, minFallbackTimeMillis);
-  const getCommitteeId = (range: Selection) => range.provenLock.lock.terms.committeeId;
-  let budget = (sumAmounts(ranges.map(({ input }) => input)) - pendingAmount + 1n) / 2n;
-  const moves: Selection[][] = [];
-  const staying = ranges
-    .filter((range) => !shouldMove(getCommitteeId(range)))
-    .sort((a, b) => Number(b.input.amount - a.input.amount));
-  if (staying.length > MAX_INPUT_COUNT) staying.length = UNMERGED_LOCK_COUNT;
-  const moving = ranges.filter((range) => !staying.includes(range));
-  for (const committeeId of new Set(moving.map(getCommitteeId))) {
-    const committeeRanges = moving.filter((range) => getCommitteeId(range) === committeeId);
-    for (const chunk of splitIntoChunks(committeeRanges, MAX_INPUT_COUNT)) {
-      const amount = getMinimum(sumAmounts(chunk.map(({ input }) => input)), budget);
-      if (amount > 0n) moves.push(selectInputs(chunk, amount) as Selection[]);
-      budget -= amount;
-    }
-  }
-  return moves;
 }

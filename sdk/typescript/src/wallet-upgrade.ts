@@ -1,29 +1,25 @@
-import type { Hex } from "./codec.js";
-import type { SignedSpend, Spend } from "./objects.js";
+import { computeSpendId, type Spend } from "./objects.js";
 import type { Change } from "./store.js";
+import type { WalletContext } from "./wallet-context.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
-import { getSpend, type WalletState } from "./wallet-state.js";
+import { getSpend } from "./wallet-state.js";
 
 /** The first release stored no invoice digests, and derived the recovery spend of a `recovering` tap from the tap. */
-export function upgradeRecords(
-  networkId: Hex,
-  state: WalletState,
-  invoices: PaidInvoices,
-  signSpend: (spend: Spend) => SignedSpend,
-): Change[] {
-  const { payments } = state;
-  return [...payments.entries].flatMap(([key, record]) => {
+export async function upgradeRecords({ network, signer, state }: WalletContext, invoices: PaidInvoices): Promise<void> {
+  const changes: Change[][] = [];
+  for (const [key, record] of [...state.payments.entries]) {
     const spend = getSpend(record);
-    if (record.state === "transfer" || spend.payee.kind === "lock") return [];
-    const digest = computeInvoiceDigest(networkId, spend.owner, spend.payee.account, spend.paymentId);
-    const changes = invoices.has(digest) ? [] : invoices.add(digest);
-    if (record.state !== "recovering") return changes;
+    if (record.state === "transfer" || spend.payee.kind === "lock") continue;
+    const digest = computeInvoiceDigest(network.networkId, spend.owner, spend.payee.account, spend.paymentId);
+    if (!invoices.has(digest)) changes.push(invoices.add(digest));
+    if (record.state !== "recovering") continue;
     const paymentId = { terminalId: 0n, nonce: spend.paymentId.nonce };
-    const signedSpend = signSpend({ ...spend, payee: { kind: "account", account: spend.owner }, paymentId });
-    return [
-      ...changes,
-      payments.set(key, { ...record, state: "tap" }),
-      ...state.trackPayment(`recovery/${key}`, { ...record.payment, signedSpend }, "transfer"),
-    ];
-  });
+    const recovery: Spend = { ...spend, payee: { kind: "account", account: spend.owner }, paymentId };
+    const signedSpend = { spend: recovery, signature: await signer.sign(computeSpendId(network.networkId, recovery)) };
+    changes.push(
+      [state.payments.set(key, { ...record, state: "tap" })],
+      state.trackPayment(`recovery/${key}`, { ...record.payment, signedSpend }, "transfer"),
+    );
+  }
+  await state.write(changes.flat());
 }

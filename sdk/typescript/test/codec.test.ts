@@ -3,14 +3,8 @@ import { test } from "node:test";
 import { type Codec, decode, EncodingError, encode, formatHex, list, parseHex, varint } from "../src/codec.js";
 import { keyCodec } from "../src/crypto.js";
 import { parseCredential, paymentOutcomeCodec } from "../src/gateway.js";
-import {
-  committeeCodec,
-  lockCodec,
-  lockProofCodec,
-  paymentCodec,
-  signedSpendCodec,
-  spendCodec,
-} from "../src/objects.js";
+import { committeeCodec, lockCodec, lockProofCodec, signedSpendCodec, spendCodec } from "../src/objects.js";
+import { paymentCodec } from "../src/payment-codec.js";
 import { bundleCodec, certificateCodec, evidenceCodec, type VoteTree } from "../src/votes.js";
 import { decodeVector, getVector } from "./vectors.js";
 
@@ -22,6 +16,8 @@ const CODECS: Record<string, Codec<unknown>> = {
   spend: spendCodec,
   signed_spend: signedSpendCodec,
   payment: paymentCodec,
+  signed_lock_proof: lockProofCodec,
+  compact_payment: paymentCodec,
   certificate: certificateCodec,
   bundle: bundleCodec,
   evidence: evidenceCodec,

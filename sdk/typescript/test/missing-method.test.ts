@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Ledger } from "../src/ledger.js";
-import { paymentCodec } from "../src/objects.js";
+import { paymentCodec } from "../src/payment-codec.js";
 import { CallError } from "../src/transport.js";
 import { decodeVector } from "./vectors.js";
 import { GET_ACCOUNT_DETAILS, GET_SPEND_DETAILS, MockNetwork, NETWORK } from "./wallet-fixtures.js";

@@ -23,7 +23,8 @@ import { fileURLToPath } from "node:url";
 import { Worker } from "node:worker_threads";
 import { ClassicLevel } from "classic-level";
 import { encode, string } from "../src/codec.js";
-import { CorruptStoreError, Store } from "../src/store.js";
+import { Store } from "../src/store.js";
+import { CorruptStoreError } from "../src/store-errors.js";
 import { createDirectory } from "./fixtures.js";
 
 const IDENTITY = "test";

@@ -1,7 +1,9 @@
 import { readFileSync } from "node:fs";
 import { type Codec, decode, parseHex } from "../src/codec.js";
-import { keyCodec, SigningKey } from "../src/crypto.js";
+import { keyCodec } from "../src/crypto.js";
 import { committeeCodec } from "../src/objects.js";
+import { registerNetworkId } from "../src/payment-codec.js";
+import { SigningKey } from "../src/signer.js";
 
 export function readVectorLines(fileName: string): string[] {
   const text = readFileSync(new URL(`../../../../docs/protocol/${fileName}`, import.meta.url), "utf8");
@@ -26,3 +28,4 @@ export const ANCHORS = {
   ledgerKey: decodeVector(keyCodec, "ledger_key"),
   committees: [decodeVector(committeeCodec, "committee")],
 };
+registerNetworkId(ANCHORS.networkId);

@@ -1,8 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { computeHash, SigningKey, verifySignature } from "../src/crypto.js";
+import { computeHash, verifySignature } from "../src/crypto.js";
 import { computeKeyHash } from "../src/network.js";
-import { computeSpendId, type Input, type Payment, type ProvenLock, paymentCodec, type Spend } from "../src/objects.js";
+import {
+  computeSpendId,
+  type Input,
+  type MerkleProof,
+  type Payment,
+  type ProvenLock,
+  type Spend,
+} from "../src/objects.js";
+import { paymentCodec } from "../src/payment-codec.js";
+import { SigningKey } from "../src/signer.js";
 import { verifyBundle, verifyCertificate, verifyEvidence, verifyPayment } from "../src/verifier.js";
 import { bundleCodec, certificateCodec, computeVoteRoot, evidenceCodec, type SignedRoot } from "../src/votes.js";
 import { ANCHORS, decodeVector, getVector, readVectorLines } from "./vectors.js";
@@ -35,7 +44,10 @@ test("IDs, roots and the owner's signature equal their vectors", () => {
   }
 });
 
-const PAYMENT_CHANGES: [string, (payment: Payment, input: Input, provenLock: ProvenLock) => unknown][] = [
+const PAYMENT_CHANGES: [
+  string,
+  (payment: Payment, input: Input, provenLock: ProvenLock & { proof: MerkleProof }) => unknown,
+][] = [
   ["valid", () => {}],
   ["lock_mismatch", (_payment, _input, { lock }) => lock.amount++],
   ["lock_mismatch", ({ signedSpend }) => signedSpend.spend.committeeId++],
@@ -50,7 +62,7 @@ const PAYMENT_CHANGES: [string, (payment: Payment, input: Input, provenLock: Pro
 for (const [index, [expected, changePayment]] of PAYMENT_CHANGES.entries()) {
   test(`payment variant ${index} is ${expected}`, () => {
     const payment = decodeVector(paymentCodec, "payment");
-    changePayment(payment, payment.signedSpend.spend.inputs[0] as Input, payment.locks[0] as ProvenLock);
+    changePayment(payment, payment.signedSpend.spend.inputs[0] as Input, payment.locks[0] as never);
     const verdict = verifyPayment(ANCHORS, payment);
     assert.equal(verdict.valid ? "valid" : verdict.code, expected);
   });

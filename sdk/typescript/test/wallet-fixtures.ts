@@ -1,7 +1,7 @@
 import { cpSync } from "node:fs";
 import type { TestContext } from "node:test";
 import { decode, encode, type Hex, varint } from "../src/codec.js";
-import { computeHash, generateHex, SigningKey } from "../src/crypto.js";
+import { computeHash, generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import type { RecordedRange } from "../src/guarantor.js";
 import type { Decision, LockStatus, SpendDetails } from "../src/ledger.js";
@@ -17,6 +17,7 @@ import {
   type Spend,
   sumAmounts,
 } from "../src/objects.js";
+import { SigningKey } from "../src/signer.js";
 import { CallError, type Endpoint, type Method } from "../src/transport.js";
 import { computeVoteRoot, type Evidence, type SignedRoot } from "../src/votes.js";
 import { Wallet } from "../src/wallet.js";
@@ -28,6 +29,7 @@ export const [SUBMIT_OPERATIONS, GET_SPEND_STATUSES, SUBMIT_PAYMENTS, COMPLETE_S
 export const [GET_ACCOUNT_DETAILS, GET_SPEND_DETAILS] = [327, 328];
 const [GET_ROUTING_TABLE, GET_OFFSETS, GET_RECORDS] = [101, 102, 103];
 const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
+const GET_ANNOUNCEMENTS = 12;
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
 const OPERATOR_SIGNERS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)));
@@ -165,6 +167,8 @@ export class MockNetwork extends MockTransport {
         height: this.#height,
         signature: LEDGER_KEY.sign(computeHash(networkId, "ledger/time", nonce, encode(varint, this.#height))),
       }),
+      [SUBMIT_OPERATIONS]: (submission: Uint8Array) => createReceipt(submission, "applied", 1),
+      [GET_ANNOUNCEMENTS]: () => [],
       [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
       [GET_OWNER_LOCKS]: ({ committeeId }: { committeeId: number }) => ({
         locks: this.statuses.filter(({ state, lock }) => state === "open" && lock.terms.committeeId === committeeId),

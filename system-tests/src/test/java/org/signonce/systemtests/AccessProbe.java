@@ -24,6 +24,7 @@ import org.signonce.protocol.Vote;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.access.AccessTable;
+import org.signonce.protocol.access.AttestedCall;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.access.SignedQuery;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
@@ -236,6 +237,9 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.WATCH_FUNDS, new FundsQuery(0, account, List.of(), 0, 0));
         callMethod(LedgerMethods.GET_BOND, account);
         callMethod(LedgerMethods.GET_BOND_DETAILS, account);
+        callMethod(
+                AccessMethods.RUN_ATTESTED_CALL,
+                new AttestedCall(Hash.ZERO, LedgerMethods.GET_ACCOUNT.id(), account.encode()));
         callMethod(
                 AccessMethods.RUN_SIGNED_QUERY,
                 new SignedQuery(

@@ -32,7 +32,8 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Option(
             names = "--keep-running",
-            description = "Keep the cluster and its web console up, with light traffic, until Ctrl-C.")
+            description =
+                    "Keep the cluster, its console and a wallet and a till page up, with light traffic, until Ctrl-C.")
     private boolean keepsRunning;
 
     @Override
@@ -101,7 +102,15 @@ public final class DemoCommand implements Callable<Integer> {
     private void keepRunning(Deployment deployment, Path workDirectory, String consoleUrl) throws InterruptedException {
         try (var _ = new BackgroundTraffic(deployment, workDirectory, output::printProgress)) {
             output.printProgress(describeNextSteps(deployment, consoleUrl));
-            new CountDownLatch(1).await();
+            output.printProgress("Building the wallet and till pages");
+            Path sdkDirectory = Path.of(System.getProperty("signonce.home", "."), "sdk", "typescript");
+            try (var pages = DemoPages.start(deployment, sdkDirectory, workDirectory.resolve("pages"))) {
+                output.printProgress("Wallet: %s%nTill:   %s".formatted(pages.walletUrl(), pages.tillUrl()));
+                new CountDownLatch(1).await();
+            } catch (IOException exception) {
+                output.printProgress("The pages need Node.js 20.19 or later and npm: " + exception.getMessage());
+                new CountDownLatch(1).await();
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.cluster.FileReloader;
 import org.signonce.cluster.KeyFiles;
@@ -129,6 +130,7 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
             replica.start();
             replica.acceptAnnouncements(facts);
             announcements.startPolling();
+            production.serveAttestedCalls(readSigningKey(), findLedgerPartitionIndex());
         }
         production.installGuard(
                 new AccessGuard(production, directory, identity.getOrganization(), policy::getPolicy, facts));
@@ -158,6 +160,16 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         return Stream.concat(genesisIds, readControllerConfig().committeeIds().stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Returns 0 for a node of another role. */
+    private int findLedgerPartitionIndex() {
+        List<NetworkDirectory.LedgerPartition> partitions = directory.ledgerPartitions();
+        return IntStream.range(0, partitions.size())
+                .filter(index -> getEndpoint().equals(partitions.get(index).primary())
+                        || getEndpoint().equals(partitions.get(index).mirror()))
+                .findFirst()
+                .orElse(0);
     }
 
     private ControllerConfig readControllerConfig() {

@@ -127,6 +127,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return environment.getMonotonicMillis() >= deadlineMillis;
     }
 
+    void clearIdleTimeout() {
+        if (state == State.READING && partial == null) {
+            deadlineMillis = Long.MAX_VALUE;
+        }
+    }
+
     void close() {
         var _ = channel.close();
     }

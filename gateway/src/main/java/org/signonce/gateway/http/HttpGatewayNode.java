@@ -50,7 +50,8 @@ public final class HttpGatewayNode implements Node {
     public void start() {
         gateway.start();
         try {
-            binding = new HttpServer(environment, gateway.getTokenAuthority(), createRouter()).bind(address);
+            binding = new HttpServer(environment, gateway.getTokenAuthority(), createRouter())
+                    .bind(address, new WalletRelay(environment, directory));
         } catch (SSLException exception) {
             throw new ConfigException("cannot use the TLS identity for HTTP: " + exception.getMessage(), exception);
         }

@@ -46,7 +46,7 @@ final class HttpServer {
         this.router = router;
     }
 
-    ChannelFuture bind(InetSocketAddress address) throws SSLException {
+    ChannelFuture bind(InetSocketAddress address, WalletRelay walletRelay) throws SSLException {
         var tlsContext = new ServerTlsContext(
                 environment.getLocalIdentity()::getIdentity, builder -> builder.protocols("TLSv1.3", "TLSv1.2"));
         environment
@@ -57,7 +57,7 @@ final class HttpServer {
             if (NettyChannels.isClosedByPeer(channel)) {
                 var _ = channel.close();
             } else {
-                acceptConnection(channel, tlsContext.getContext());
+                acceptConnection(channel, tlsContext.getContext(), walletRelay);
             }
         });
     }
@@ -95,11 +95,13 @@ final class HttpServer {
     }
 
     /** Runs on the thread of {@code channel}. */
-    private void acceptConnection(Channel channel, SslContext tlsContext) {
+    private void acceptConnection(Channel channel, SslContext tlsContext, WalletRelay walletRelay) {
         var connection = new HttpConnection(environment, this, channel, lastConnectionId.decrementAndGet());
         environment.execute(() -> connections.add(connection));
         var _ = channel.closeFuture().addListener(_ -> environment.execute(() -> connections.remove(connection)));
-        channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), new HttpServerCodec(), connection);
+        var walletApi = new WalletApiHandler(walletRelay, () -> environment.execute(connection::clearIdleTimeout));
+        channel.pipeline()
+                .addLast(tlsContext.newHandler(channel.alloc()), new HttpServerCodec(), walletApi, connection);
     }
 
     private void closeExpiredConnections() {

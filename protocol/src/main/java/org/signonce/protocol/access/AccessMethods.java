@@ -30,6 +30,14 @@ public final class AccessMethods {
     public static final Method<OperatorAnnouncement, Empty> PUT_ANNOUNCEMENT =
             new Method<>(13, "access.put_announcement", Access.PUBLIC, OperatorAnnouncement.CODEC, Empty.CODEC);
 
+    /** Ledger nodes and guarantors respond with {@link AttestedCall#signResponse} of the enclosed method's response. */
+    public static final Method<AttestedCall, byte[]> RUN_ATTESTED_CALL = new Method<>(
+            29,
+            "access.run_attested_call",
+            Access.PUBLIC,
+            Codec.of(AttestedCall::readFrom),
+            RUN_SIGNED_QUERY.responseCodec());
+
     public static final Method<Empty, AccessPolicy> GET_ACCESS_POLICY =
             new Method<>(341, "ledger.get_access_policy", Access.PUBLIC, Empty.CODEC, AccessPolicy.CODEC);
 

@@ -85,6 +85,8 @@ public final class AccessTable {
                     define(AccessMethods.GET_ANNOUNCEMENTS, Kind.OPEN, ANYONE),
                     new AccessRule<>(
                             AccessMethods.PUT_ANNOUNCEMENT, Kind.PRIVILEGED, List.of(ADMINISTRATOR, ISSUER), null),
+                    // The enclosed call counts against the limit of the caller's address.
+                    define(AccessMethods.RUN_ATTESTED_CALL, Kind.TERMINAL, ANYONE),
                     define(GuarantorMethods.VOTE, Kind.OPEN, BEARER),
                     define(GuarantorMethods.GET_ROUTING_TABLE, Kind.OPEN, ANYONE),
                     restrictToOwner(GuarantorMethods.GET_OFFSETS, request -> request.lockIds().stream()),

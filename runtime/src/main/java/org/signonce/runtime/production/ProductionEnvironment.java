@@ -22,6 +22,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.access.AccessGuard;
@@ -217,6 +218,11 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     /** See {@link RpcNetwork#installGuard}. */
     public void installGuard(AccessGuard guard) {
         network.installGuard(guard);
+    }
+
+    /** See {@link RpcNetwork#serveAttestedCalls}. */
+    public void serveAttestedCalls(SigningKey key, int partitionIndex) {
+        network.serveAttestedCalls(key, partitionIndex);
     }
 
     /** Returns null unless a guard is installed. */

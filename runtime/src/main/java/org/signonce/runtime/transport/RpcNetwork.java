@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
@@ -12,6 +13,7 @@ import org.signonce.protocol.access.AccessTable;
 import org.signonce.protocol.access.SignedQuery;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
@@ -68,6 +70,24 @@ public final class RpcNetwork implements Network {
                 decodeRegistered(target, caller, query, query.body(), ((ChannelResponder<?>) responder).channel)
                         .run();
             }
+        });
+    }
+
+    /** Serves {@link AccessMethods#RUN_ATTESTED_CALL}, whose responses a worker signs with {@code key}. */
+    public void serveAttestedCalls(SigningKey key, int partitionIndex) {
+        register(AccessMethods.RUN_ATTESTED_CALL, (caller, call, responder) -> {
+            if (call.methodId() == AccessMethods.RUN_ATTESTED_CALL.id()) {
+                responder.fail(ErrorCode.INVALID_ARGUMENT, "an attested call cannot enclose another");
+                return;
+            }
+            ReplyChannel channel = ((ChannelResponder<?>) responder).channel;
+            UnaryOperator<byte[]> signResponse = body -> call.signResponse(networkId, key, partitionIndex, body);
+            decodeRequest(
+                            caller,
+                            call.methodId(),
+                            call.body(),
+                            new AttestingChannel(environment, channel, responder, signResponse))
+                    .run();
         });
     }
 
@@ -181,6 +201,32 @@ public final class RpcNetwork implements Network {
     private void sendError(ReplyChannel channel, ErrorCode code, String message) {
         countError(code);
         channel.send(new CallResult.Failure<>(code, message));
+    }
+
+    private record AttestingChannel(
+            Environment environment,
+            ReplyChannel delegate,
+            Responder<byte[]> responder,
+            UnaryOperator<byte[]> signResponse)
+            implements ReplyChannel {
+        @Override
+        public void send(CallResult<byte[]> reply) {
+            if (reply instanceof CallResult.Success<byte[]>(byte[] body)) {
+                environment.offload(() -> signResponse.apply(body), responder::respond);
+            } else {
+                delegate.send(reply);
+            }
+        }
+
+        @Override
+        public boolean isOpen() {
+            return delegate.isOpen();
+        }
+
+        @Override
+        public long getArrivalNanos() {
+            return delegate.getArrivalNanos();
+        }
     }
 
     private final class PendingCall<R> {

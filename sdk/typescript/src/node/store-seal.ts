@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { type FileHandle, open, readFile, rename, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
-import { decode, encode, prefixed, requireValid, u64 } from "./codec.js";
+import { decode, encode, prefixed, requireValid, u64 } from "../codec.js";
 
 const CHECKSUM_BYTES = 32;
 const commitCountCodec = prefixed(1, u64);

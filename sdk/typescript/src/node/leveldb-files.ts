@@ -1,6 +1,6 @@
 import { readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { ByteReader, bytes, count, encode, requireValid, varint } from "./codec.js";
+import { ByteReader, bytes, count, encode, requireValid, varint } from "../codec.js";
 
 const LOG_BLOCK_BYTES = 32_768;
 const LOG_HEADER_BYTES = 7;

@@ -1,0 +1,105 @@
+import { CallError, type Codec, decode, Network, parseHex, WalletError } from "@signonce/sdk";
+import { encode as encodeQrCode } from "uqr";
+
+/** The content of `config.json`, beside the pages. Only a test network has a `top_up_url`. */
+type PageConfig = { gateway_urls: string[]; top_up_url?: string };
+/** `code` is an encoded invoice or payment. A result repeats the code of its payment. */
+export type TapMessage =
+  | { kind: "invoice" | "cancellation" | "payment"; code: string }
+  | { kind: "result"; code: string; isAccepted: boolean };
+
+/** Carries a tap between two tabs of one browser, as NFC does between two devices. */
+export const tapChannel = new BroadcastChannel("signonce/tap");
+
+export function sendTapMessage(message: TapMessage): void {
+  tapChannel.postMessage(message);
+}
+
+export async function loadConfig(): Promise<{ network: Network; config: PageConfig }> {
+  if (!isSecureContext) throw new Error("Open this page with https://.");
+  const [network, response] = await Promise.all([Network.load("network.json"), fetch("config.json")]);
+  return { network, config: await response.json() };
+}
+
+export function getElement<T extends HTMLElement>(selector: string): T {
+  const element = document.querySelector<T>(selector);
+  if (element === null) throw new TypeError(`the page has no element ${selector}`);
+  return element;
+}
+
+export function setText(selector: string, text: string): void {
+  getElement(selector).textContent = text;
+}
+
+export function setVisible(selector: string, isVisible: boolean): void {
+  getElement(selector).hidden = !isVisible;
+}
+
+export function showStatus(text: string, style: "success" | "failure" | "muted" = "muted"): void {
+  Object.assign(getElement("#status"), { textContent: text, className: style });
+}
+
+function describeError(error: Error & { code?: string }): string {
+  if (error.code === "EBUSY") return "This page is open in another tab. Use that one, or close it and reload.";
+  if (error instanceof CallError) return "The network did not answer. Check your connection and try again.";
+  const message = error instanceof WalletError ? error.explanation : error.message;
+  return message.replace(/^./, (letter) => letter.toUpperCase()).replace(/\.?$/, ".");
+}
+
+export function showError(error: unknown): void {
+  showStatus(describeError(error as Error), "failure");
+}
+
+/** Runs `action` for each submission. The button is disabled meanwhile, and the input is kept after an error. */
+export function handleForm(selector: string, action: (getField: (name: string) => string) => unknown): void {
+  const form = getElement<HTMLFormElement>(selector);
+  const button = getElement<HTMLButtonElement>(`${selector} button`);
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    const fields = new FormData(form);
+    button.disabled = true;
+    showStatus("");
+    try {
+      await action((name) => String(fields.get(name)).trim());
+      form.reset();
+    } catch (error) {
+      showError(error);
+    } finally {
+      button.disabled = false;
+    }
+  });
+}
+
+/** Reads and removes a parameter of the URL's fragment, which a browser sends to no server. */
+export function takeFragmentParameter(name: string): string | undefined {
+  const value = new URLSearchParams(location.hash.slice(1)).get(name) ?? undefined;
+  if (value !== undefined) history.replaceState(null, "", location.pathname);
+  return value;
+}
+
+/** The pages show 100 units of the network as 1.00. */
+export function formatAmount(amount: bigint): string {
+  return `${amount / 100n}.${String(amount % 100n).padStart(2, "0")}`;
+}
+
+export function parseAmount(text: string): bigint {
+  const [, whole = "", fraction = ""] = /^(\d{0,15})(?:[.,](\d{1,2}))?$/.exec(text) ?? [];
+  const amount = BigInt(whole + fraction.padEnd(2, "0"));
+  if (amount === 0n) throw new RangeError("Enter an amount above zero, such as 2.80.");
+  return amount;
+}
+
+export function decodeCode<T>(codec: Codec<T>, code: string, description: string): T {
+  try {
+    return decode(codec, parseHex(code.toLowerCase()));
+  } catch (cause) {
+    throw new Error(`That is not a complete ${description}. Scan or copy it again.`, { cause });
+  }
+}
+
+export function drawQrCode(selector: string, text: string): void {
+  const { size, data } = encodeQrCode(text, { border: 4 });
+  const pixels = data.flat().flatMap((isDark) => (isDark ? [0, 0, 0, 255] : [255, 255, 255, 255]));
+  const canvas = Object.assign(getElement<HTMLCanvasElement>(selector), { width: size, height: size });
+  canvas.getContext("2d")?.putImageData(new ImageData(Uint8ClampedArray.from(pixels), size), 0, 0);
+}

@@ -1,0 +1,51 @@
+import { generateHex } from "../crypto.js";
+import type { Platform } from "../platform.js";
+import { WebCryptoSigner } from "../signer.js";
+import { createStoreError } from "../store-errors.js";
+import { acquireLock, connectDatabase, IndexedDatabase } from "./indexed-database.js";
+
+const OWNER_KEY_NAME = "owner";
+
+type StoredKey = Pick<WebCryptoSigner, "publicKey" | "privateKey">;
+
+export const platform: Platform = {
+  async readText(url) {
+    const response = await fetch(url);
+    if (!response.ok) throw new Error(`cannot read ${url}: HTTP status ${response.status}`);
+    return response.text();
+  },
+
+  createDirectTransport() {
+    throw new TypeError("a browser needs the option gatewayUrls");
+  },
+
+  openDatabase: (...parameters) => IndexedDatabase.open(...parameters),
+
+  /** The key is stored last, so a store without one that holds only its identity is the rest of a failed call. */
+  async createWallet(name, givenSeed, openStore) {
+    const seed = givenSeed ?? generateHex(32);
+    const { publicKey, privateKey } = await WebCryptoSigner.importSeed(seed);
+    const releaseLock = await acquireLock(`${name}/creation`);
+    const connection = await connectDatabase(name).catch((error) => releaseLock().then(() => Promise.reject(error)));
+    try {
+      if ((await connection.count("keys")) > 0 || (await connection.count("entries")) > 1) {
+        throw createStoreError("EEXIST", `the wallet "${name}" already exists`);
+      }
+      await connection.clear("entries");
+      await (await openStore(publicKey, true)).close();
+      const transaction = connection.transaction("keys", "readwrite", { durability: "strict" });
+      await Promise.all([transaction.store.add({ publicKey, privateKey }, OWNER_KEY_NAME), transaction.done]);
+      return seed;
+    } finally {
+      connection.close();
+      await releaseLock();
+    }
+  },
+
+  async loadSigner(name) {
+    const connection = await connectDatabase(name);
+    const key: StoredKey | undefined = await connection.get("keys", OWNER_KEY_NAME).finally(() => connection.close());
+    if (key === undefined) throw createStoreError("ENOENT", `this browser holds no wallet "${name}"`);
+    return new WebCryptoSigner(key.publicKey, key.privateKey);
+  },
+};

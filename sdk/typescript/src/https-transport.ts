@@ -1,0 +1,128 @@
+import { platform } from "#platform";
+import { bytes, count, decode, encode, struct } from "./codec.js";
+import { computeHash, generateHex, hashCodec, signatureCodec, verifySignature } from "./crypto.js";
+import type { Network } from "./network.js";
+import {
+  CallError,
+  decodeResponse,
+  type Endpoint,
+  ERROR_CODES,
+  formatEndpoint,
+  type Method,
+  type Transport,
+} from "./transport.js";
+
+const MAX_TIMEOUT_MILLIS = 60_000;
+/** The client waits this much longer than the gateway, so that a silent node does not count against the gateway. */
+const RELAY_MARGIN_MILLIS = 1_000;
+const RUN_ATTESTED_CALL = {
+  id: 29,
+  request: struct({ nonce: hashCodec, methodId: count, body: bytes }),
+  response: struct({ body: bytes, signature: signatureCodec }),
+};
+
+export type TransportOptions = {
+  /** The HTTPS base URLs of gateways, through whose wallet API all calls go. Required in a browser. */
+  gatewayUrls?: readonly string[];
+  transport?: Transport;
+};
+
+export function createTransport(network: Network, { transport, gatewayUrls }: TransportOptions): Transport {
+  return transport ?? (gatewayUrls ? new HttpsTransport(network, gatewayUrls) : platform.createDirectTransport());
+}
+
+function parseGatewayUrl(text: string): string {
+  const url = new URL(text, globalThis.location?.href);
+  const isLoopback = ["localhost", "127.0.0.1", "[::1]"].includes(url.hostname);
+  if (url.protocol !== "https:" && !(url.protocol === "http:" && isLoopback)) {
+    throw new RangeError(`each of gatewayUrls must start with https://, got "${text}"`);
+  }
+  return url.origin + url.pathname.replace(/\/$/, "");
+}
+
+/** Returns `undefined` for a body that is no error of the wallet API, such as the error page of a proxy. */
+function parseError(status: number, body: Uint8Array): CallError | undefined {
+  try {
+    const { error } = JSON.parse(new TextDecoder().decode(body));
+    const code = ERROR_CODES.find((name) => name.toLowerCase() === error.code);
+    // A gateway without the wallet API answers 401.
+    return code && status !== 401 ? new CallError(code, String(error.message)) : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * Reaches every node through one gateway's wallet API, and moves to the next gateway when that one fails. It accepts a
+ * response of the ledger or a guarantor only with that node's signature of this very call.
+ */
+export class HttpsTransport implements Transport {
+  readonly #urls: readonly string[];
+  readonly #activeRequests = new Set<AbortController>();
+  #urlIndex: number;
+  #isClosed = false;
+
+  constructor(
+    readonly network: Pick<Network, "networkId">,
+    gatewayUrls: readonly string[],
+  ) {
+    if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls must not be empty");
+    this.#urls = gatewayUrls.map(parseGatewayUrl);
+    this.#urlIndex = Math.floor(Math.random() * gatewayUrls.length);
+  }
+
+  async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, timeoutMillis: number): Promise<R> {
+    const { attester } = endpoint;
+    if (attester === undefined || method.needsNoAttestation)
+      return this.#postCall(endpoint, method, request, timeoutMillis);
+    const call = { nonce: generateHex(32), methodId: method.id, body: encode(method.request, request) };
+    const { body, signature } = await this.#postCall(endpoint, RUN_ATTESTED_CALL, call, timeoutMillis);
+    const parts = [encode(count, attester.partitionIndex), encode(RUN_ATTESTED_CALL.request, call), body];
+    if (!verifySignature(attester.key, computeHash(this.network.networkId, "access/answer", ...parts), signature)) {
+      this.#selectGatewayAfter(this.#urlIndex);
+      throw new CallError("UNAVAILABLE", `a gateway sent a response that ${formatEndpoint(endpoint)} has not signed`);
+    }
+    return decodeResponse(endpoint, method, body);
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const controller of this.#activeRequests) controller.abort();
+  }
+
+  async #postCall<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
+    this.#requireOpen();
+    const urlIndex = this.#urlIndex;
+    const baseUrl = this.#urls[urlIndex];
+    const relayMillis = Math.min(Math.max(1, Math.ceil(timeoutMillis)), MAX_TIMEOUT_MILLIS);
+    const query = new URLSearchParams({ node: formatEndpoint(endpoint), timeout_millis: String(relayMillis) });
+    const controller = new AbortController();
+    // Without a Content-Type, a browser sends no preflight request.
+    const init = { method: "POST", body: Uint8Array.from(encode(method.request, request)), signal: controller.signal };
+    const timer = setTimeout(() => controller.abort(), relayMillis + RELAY_MARGIN_MILLIS);
+    this.#activeRequests.add(controller);
+    try {
+      const response = await fetch(`${baseUrl}/v1/wallet/calls/${method.id}?${query}`, init);
+      const body = new Uint8Array(await response.arrayBuffer());
+      if (response.ok) return decode(method.response, body);
+      throw parseError(response.status, body) ?? new Error(`HTTP status ${response.status}`);
+    } catch (error) {
+      this.#requireOpen();
+      if (!(error instanceof CallError) || error.code === "OVERLOADED") this.#selectGatewayAfter(urlIndex);
+      if (error instanceof CallError) throw error;
+      const reason = (error as Error).cause ?? error;
+      throw new CallError(controller.signal.aborted ? "TIMEOUT" : "UNAVAILABLE", `${baseUrl} failed: ${reason}`);
+    } finally {
+      clearTimeout(timer);
+      this.#activeRequests.delete(controller);
+    }
+  }
+
+  #selectGatewayAfter(failedIndex: number): void {
+    this.#urlIndex = (failedIndex + 1) % this.#urls.length;
+  }
+
+  #requireOpen(): void {
+    if (this.#isClosed) throw new CallError("FAILED_PRECONDITION", "the client is closed");
+  }
+}

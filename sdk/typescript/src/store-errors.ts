@@ -1,0 +1,9 @@
+/** A store has lost or changed acknowledged data. Using it could reverse an accepted payment or sign coins twice. */
+export class CorruptStoreError extends Error {
+  override readonly name = "CorruptStoreError";
+}
+
+/** The codes are those of a file system, on every platform. */
+export function createStoreError(code: "EEXIST" | "ENOENT" | "EBUSY", message: string): Error {
+  return Object.assign(new Error(message), { code });
+}

@@ -1,0 +1,111 @@
+import type { Hex } from "./codec.js";
+import { GatewayClient, type GatewayOptions } from "./gateway.js";
+import { GuarantorClient } from "./guarantor.js";
+import { createTransport, HttpsTransport } from "./https-transport.js";
+import { KeyProofTransport } from "./key-proof.js";
+import {
+  computeOperationId,
+  createOperationBody,
+  Ledger,
+  type LedgerOptions,
+  type Operation,
+  type SignedOperation,
+} from "./ledger.js";
+import type { Network } from "./network.js";
+import type { Committee, LockTerms } from "./objects.js";
+import type { Signer } from "./signer.js";
+import { TaskQueues } from "./task-queues.js";
+import { type Balance, computeBalance } from "./wallet-balance.js";
+import { Committees } from "./wallet-committees.js";
+import { WalletError } from "./wallet-error.js";
+import type { WalletState } from "./wallet-state.js";
+
+export type WalletOptions = LedgerOptions &
+  GatewayOptions & {
+    /** A key that the application keeps, for `create` and every later `open`. By default the wallet stores its own. */
+    signer?: Signer;
+  };
+
+/** The key, state and clients that the parts of one wallet share. */
+export class WalletContext {
+  readonly owner: Hex;
+  readonly ledger: Ledger;
+  readonly gateways: GatewayClient;
+  readonly queues = new TaskQueues();
+  /** Whether calls pass through a wallet API, whose word the wallet does not take. */
+  readonly isRelayed: boolean;
+  /** The committees of the registry that was read last. */
+  knownCommittees: readonly Committee[];
+  readonly #guarantors: GuarantorClient;
+
+  constructor(
+    readonly network: Network,
+    readonly signer: Signer,
+    readonly state: WalletState,
+    options: WalletOptions,
+  ) {
+    const transport = createTransport(network, options);
+    const listLocks = (lockIds: readonly Hex[]) => lockIds.flatMap((id) => state.locks.entries.get(id)?.lock ?? []);
+    this.owner = signer.publicKey;
+    this.ledger = new Ledger(network, { ...options, transport, readerKey: signer });
+    this.gateways = new GatewayClient(network, transport, options);
+    this.isRelayed = transport instanceof HttpsTransport;
+    this.knownCommittees = network.committees;
+    this.#guarantors = new GuarantorClient(
+      network,
+      new KeyProofTransport(transport, network.networkId, signer, listLocks),
+    );
+  }
+
+  /** Tasks run one at a time, so that a stale list of locks cannot bring back a closed lock with offset 0. */
+  runLedgerTask<T>(task: () => Promise<T>): Promise<T> {
+    return this.queues.runInOrder("ledger", task);
+  }
+
+  /** The three intervals cover the gateway's upper bound on ledger time. */
+  computeMinFallbackTime(timeMillis = this.state.clock.timeMillis): bigint {
+    return timeMillis + this.network.acceptMarginMillis + 3n * this.network.batchIntervalMillis;
+  }
+
+  getBalance(): Balance {
+    return computeBalance(this.state, this.computeMinFallbackTime());
+  }
+
+  async signOperation(operation: Operation): Promise<SignedOperation> {
+    const body = createOperationBody(this.owner, operation);
+    return { body, signature: await this.signer.sign(computeOperationId(this.network.networkId, body)) };
+  }
+
+  async readCommittees(): Promise<Committees> {
+    const [registry, announced] = await Promise.all([this.ledger.getRegistry(), this.ledger.getAnnouncedOperators()]);
+    this.#guarantors.updateOperators([...registry.operators, ...announced]);
+    const committees = new Committees(registry, this.#guarantors);
+    this.knownCommittees = committees.registry.committees;
+    await this.state.write(this.state.updateSummary({ committeePenalties: committees.computePenalties() }));
+    return committees;
+  }
+
+  async chooseTerms(owner: Hex, needsNoCheck: (committee: Committee) => boolean): Promise<LockTerms> {
+    const committees = await this.readCommittees();
+    const { registry } = committees;
+    if (registry.committees.every(({ id }) => registry.retiredIds.includes(id))) {
+      throw new WalletError(
+        "unknown_committee",
+        "every committee is retired, below the floor or without its bonds; contact the network's issuer",
+      );
+    }
+    const committee = await committees.findCommittee(owner, needsNoCheck);
+    if (committee === undefined) {
+      throw new WalletError(
+        "no_committee",
+        "too few of the network's operators answer; nothing has moved, so try again later",
+      );
+    }
+    return this.createTerms(owner, committee);
+  }
+
+  async createTerms(owner: Hex, { id: committeeId }: Committee): Promise<LockTerms> {
+    const fallbackTimeMillis = (await this.ledger.getTimeMillis()) + this.network.lockLifetimeMillis;
+    return { owner, committeeId, fallbackTimeMillis };
+  }
+}

@@ -1,0 +1,49 @@
+import { platform } from "#platform";
+import { computeSha256 } from "#primitives";
+import { formatHex, type Hex, parseHex, requireValid } from "./codec.js";
+import type { StoreOpener } from "./platform.js";
+import type { Signer } from "./signer.js";
+import { Store } from "./store.js";
+
+const SEED_DIGITS = 64;
+const CHECKSUM_BYTES = 4;
+
+/** `seed` is known only when the key has just been stored. */
+export type OpenedStorage = { signer: Signer; store: Store; seed?: Hex };
+
+function appendChecksum(seed: Hex): Hex {
+  return seed + formatHex(computeSha256(parseHex(seed)).subarray(0, CHECKSUM_BYTES));
+}
+
+/** Returns the seed and a checksum, in groups of six digits. */
+export function formatRecoveryCode(seed: Hex): string {
+  return appendChecksum(seed).replace(/.{6}(?!$)/g, "$&-");
+}
+
+/** Also takes the content of a key file, which is a seed without a checksum. An error never repeats the secret. */
+export function parseRecoveryCode(text: string): Hex {
+  if (/^[0-9a-f]{64}$/.test(text.trim())) return text.trim();
+  const digits = text.toLowerCase().replace(/[\s\p{Dash}]/gu, "");
+  requireValid(/^[0-9a-f]{72}$/.test(digits), "a recovery code has 12 groups of 6 characters from 0-9 and a-f");
+  const seed = digits.slice(0, SEED_DIGITS);
+  requireValid(digits === appendChecksum(seed), "the recovery code does not match its checksum; check each character");
+  return seed;
+}
+
+function createStoreOpener(networkId: Hex, location: string): StoreOpener {
+  return (publicKey, createIfMissing) =>
+    Store.open(location, `format 1, wallet ${publicKey} on network ${networkId}`, createIfMissing);
+}
+
+export async function openStorage(networkId: Hex, location: string, externalSigner?: Signer): Promise<OpenedStorage> {
+  const signer = externalSigner ?? (await platform.loadSigner(location));
+  return { signer, store: await createStoreOpener(networkId, location)(signer.publicKey, false) };
+}
+
+/** Generates a key unless `key` is a seed or a signer. A signer's key is not stored. */
+export async function createStorage(networkId: Hex, location: string, key?: Hex | Signer): Promise<OpenedStorage> {
+  const openStore = createStoreOpener(networkId, location);
+  if (typeof key === "object") return { signer: key, store: await openStore(key.publicKey, true) };
+  const seed = await platform.createWallet(location, key, openStore);
+  return { ...(await openStorage(networkId, location)), seed };
+}

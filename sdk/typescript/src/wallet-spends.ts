@@ -1,0 +1,105 @@
+import { encode } from "./codec.js";
+import { computeHash } from "./crypto.js";
+import {
+  computeSpendId,
+  type Invoice,
+  invoiceCodec,
+  type Payee,
+  type Payment,
+  type PaymentId,
+  sumAmounts,
+} from "./objects.js";
+import { normalizePublicKey } from "./public-key.js";
+import type { Change } from "./store.js";
+import { describeShortage } from "./wallet-balance.js";
+import type { WalletContext } from "./wallet-context.js";
+import { WalletError } from "./wallet-error.js";
+import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
+import { listSpendableRanges, type Selection, selectInputs } from "./wallet-selection.js";
+
+/** Signs one spend at a time, so that no two overlap. A range is durable as used before its signature is returned. */
+export class SpendSigner {
+  constructor(
+    readonly context: WalletContext,
+    readonly invoices: PaidInvoices,
+  ) {}
+
+  async payInvoice({ amount, payee: payeeText, paymentId: { terminalId, nonce } }: Invoice): Promise<Payment> {
+    const { network, owner, state } = this.context;
+    const payee = normalizePublicKey(payeeText);
+    const paymentId = { terminalId, nonce };
+    const recordKey = computeHash(
+      network.networkId,
+      "wallet/invoice",
+      encode(invoiceCodec, { payee, amount, paymentId }),
+    );
+    return this.#runExclusively(async () => {
+      const record = state.payments.entries.get(recordKey);
+      if (record !== undefined) return record.payment;
+      const digest = computeInvoiceDigest(network.networkId, owner, payee, paymentId);
+      if (this.invoices.has(digest)) {
+        throw new WalletError("payment_id_reused", "this invoice is already paid; ask for a new one to pay again");
+      }
+      return this.#signPayment(this.selectInputs(amount), { kind: "account", account: payee }, paymentId, (payment) => [
+        ...state.trackPayment(recordKey, payment, "tap"),
+        ...this.invoices.add(digest),
+      ]);
+    });
+  }
+
+  /** Returns `undefined` if `select` finds no inputs. `track` returns the changes that record the payment. */
+  signTransfer(
+    select: () => readonly Selection[] | undefined,
+    payee: Payee,
+    nonce: string,
+    track: (payment: Payment) => Change[],
+  ): Promise<Payment | undefined> {
+    return this.#runExclusively(async () => {
+      const selections = select();
+      return selections && this.#signPayment(selections, payee, { terminalId: 0n, nonce }, track);
+    });
+  }
+
+  selectInputs(amount: bigint): Selection[] {
+    const { context } = this;
+    const { clock, locks } = context.state;
+    // If the wall clock has stepped forward, only the last ledger time finds the locks that are still spendable.
+    for (const timeMillis of [clock.estimateTimeMillis(), clock.timeMillis]) {
+      const ranges = listSpendableRanges(locks.entries, context.computeMinFallbackTime(timeMillis));
+      const selections = selectInputs(ranges, amount, context.state.getSummary().committeePenalties);
+      if (selections !== undefined) return selections;
+    }
+    throw new WalletError("insufficient_funds", describeShortage(context.getBalance(), amount));
+  }
+
+  /** Waits for the disk after `task` has left the queue, so that concurrent calls share a commit. */
+  async #runExclusively<T>(task: () => Promise<T>): Promise<T> {
+    const result = await this.context.queues.runInOrder("signing", task);
+    await this.context.state.awaitDurability();
+    return structuredClone(result);
+  }
+
+  async #signPayment(
+    selections: readonly Selection[],
+    payee: Payee,
+    paymentId: PaymentId,
+    track: (payment: Payment) => Change[],
+  ): Promise<Payment> {
+    const { network, owner, signer, state } = this.context;
+    const { committeeId } = (selections[0] as Selection).provenLock.lock.terms;
+    const spend = { owner, committeeId, inputs: selections.map(({ input }) => input), payee, paymentId };
+    const id = computeSpendId(network.networkId, spend);
+    const signedSpend = { spend, signature: await signer.sign(id) };
+    const payment = { signedSpend, locks: selections.map(({ provenLock }) => provenLock) };
+    const changes = track(payment);
+    const amount = sumAmounts(spend.inputs);
+    if (payee.kind === "account") {
+      changes.push(...state.history.addEntry({ id, kind: "payment", amount, counterparty: payee.account }));
+    } else if (payee.terms.owner !== owner) {
+      changes.push(...state.history.addEntry({ id, kind: "sent", amount, counterparty: payee.terms.owner }));
+    }
+    // A failed write also fails every later wait for durability.
+    state.write(changes).catch(() => {});
+    return payment;
+  }
+}

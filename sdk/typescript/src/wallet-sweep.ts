@@ -1,0 +1,60 @@
+import type { Hex } from "./codec.js";
+import { computeOperationId } from "./ledger.js";
+import { sumAmounts } from "./objects.js";
+import { validatePublicKey } from "./public-key.js";
+import { computeBackoffMillis, type Deadline, sleep } from "./retry.js";
+import type { WalletContext } from "./wallet-context.js";
+import { listSpendableRanges, planSpends } from "./wallet-selection.js";
+import type { TransferSender } from "./wallet-transfers.js";
+
+export type SweepResult = {
+  /** What the ledger has moved to the recipient during this call. */
+  sentAmount: bigint;
+  /** What is still in transit, reserved or awaiting a reclaim. Repeat the sweep later unless it is 0. */
+  remainingAmount: bigint;
+};
+
+async function sendLocks(transfers: TransferSender, recipient: Hex): Promise<Hex[]> {
+  const { context } = transfers;
+  const planAll = () => planSpends(listSpendableRanges(context.state.locks.entries, context.computeMinFallbackTime()));
+  if (planAll().length === 0) return [];
+  const terms = await context.chooseTerms(recipient, () => false);
+  const outcomes = await Promise.all(planAll().map(() => transfers.sendInputs(() => planAll()[0], terms)));
+  return outcomes.flatMap((outcome) => outcome?.spendId ?? []);
+}
+
+async function sendAccount(context: WalletContext, recipient: Hex): Promise<Hex[]> {
+  const { ledger, network, state } = context;
+  const amount = context.getBalance().account;
+  if (amount === 0n) return [];
+  const transfer = await context.signOperation({ kind: "transfer", payee: recipient, amount });
+  if ((await ledger.submitOperation(transfer)).outcome !== "applied") return [];
+  const id = computeOperationId(network.networkId, transfer.body);
+  await state.write(state.history.addEntry({ id, kind: "sent", status: "completed", amount, counterparty: recipient }));
+  return [id];
+}
+
+/** Sends whatever can move, until the wallet is empty or `deadline` has passed. It needs no state, so it can be repeated. */
+export async function sweepWallet(
+  transfers: TransferSender,
+  recipientText: string,
+  deadline: Deadline,
+): Promise<SweepResult> {
+  const { context } = transfers;
+  const recipient = validatePublicKey(recipientText);
+  if (recipient === context.owner) throw new RangeError("recipient must be the key of another wallet");
+  const ids: Hex[] = [];
+  await transfers.synchronize();
+  for (let roundIndex = 0; ; roundIndex++) {
+    ids.push(...(await sendLocks(transfers, recipient)), ...(await sendAccount(context, recipient)));
+    await transfers.synchronize();
+    const { spendable, pending, unsettled, awaitingReclaim, account, reserved } = context.getBalance();
+    const movingAmount = spendable + pending + unsettled + account;
+    if (movingAmount === 0n || deadline.remainingMillis === 0) {
+      const entries = ids.flatMap((id) => context.state.history.findEntry(id) ?? []);
+      const sentAmount = sumAmounts(entries.filter(({ status }) => status === "completed"));
+      return { sentAmount, remainingAmount: movingAmount + awaitingReclaim + reserved };
+    }
+    await sleep(Math.min(computeBackoffMillis(roundIndex), deadline.remainingMillis));
+  }
+}

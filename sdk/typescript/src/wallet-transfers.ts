@@ -1,0 +1,126 @@
+import { encode, type Hex } from "./codec.js";
+import { generateHex } from "./crypto.js";
+import type { Refused } from "./gateway.js";
+import { amountCodec, computeSpendId, type LockTerms, type Payment, type Spend, sumAmounts } from "./objects.js";
+import { validatePublicKey } from "./public-key.js";
+import { isRetryable } from "./refusals.js";
+import { Deadline } from "./retry.js";
+import { verifyCertificate } from "./verifier.js";
+import type { Certificate } from "./votes.js";
+import { sumUnspentCoins } from "./wallet-balance.js";
+import type { WalletContext } from "./wallet-context.js";
+import { reachesPayee } from "./wallet-refresh.js";
+import { createRequestKey, createReuseError, markAnswered, type RequestOptions } from "./wallet-requests.js";
+import type { Selection } from "./wallet-selection.js";
+import type { SpendSigner } from "./wallet-spends.js";
+import { getSpend } from "./wallet-state.js";
+
+const TRANSFER_TIMEOUT_MILLIS = 10_000;
+
+export type TransferOutcome = { spendId: Hex } & ({ kind: "accepted" } | { kind: "pending" } | Refused);
+
+/** Signs spends to new locks, and submits them until the ledger has them or a gateway refuses them. */
+export class TransferSender {
+  /** `submitPending` skips these transfers, because a refusal is final only if nobody else has sent the spend. */
+  readonly #sendingRecordKeys = new Set<string>();
+
+  constructor(
+    readonly context: WalletContext,
+    readonly spends: SpendSigner,
+    readonly synchronize: () => Promise<unknown>,
+  ) {}
+
+  async sendAmount(recipient: string, amount: bigint, options: RequestOptions): Promise<TransferOutcome> {
+    const { context } = this;
+    encode(amountCodec, amount);
+    const owner = validatePublicKey(recipient);
+    const requestKey = createRequestKey(options);
+    const select = () => this.spends.selectInputs(amount);
+    const startTransfer = async () => {
+      const terms = await context.chooseTerms(owner, ({ id }) => select()[0]?.provenLock.lock.terms.committeeId === id);
+      return (await this.sendInputs(select, terms, requestKey)) as TransferOutcome;
+    };
+    if (requestKey === undefined) return startTransfer();
+    return context.queues.runInOrder(requestKey, async () => {
+      const request = context.state.requests.entries.get(requestKey);
+      const spend = request?.transfer;
+      const isEqual =
+        spend?.payee.kind === "lock" && spend.payee.terms.owner === owner && sumAmounts(spend.inputs) === amount;
+      if (request !== undefined && !isEqual) throw createReuseError(requestKey);
+      const outcome = await (spend === undefined ? startTransfer() : this.#repeatTransfer(spend));
+      if (outcome.kind !== "pending") await markAnswered(context.state, requestKey);
+      return outcome;
+    });
+  }
+
+  /** Returns `undefined` if `select`, which runs when no other spend is being signed, finds no inputs. */
+  async sendInputs(select: () => readonly Selection[] | undefined, terms: LockTerms, requestKey?: string) {
+    const { state } = this.context;
+    const nonce = generateHex(16);
+    this.#sendingRecordKeys.add(nonce);
+    try {
+      const payment = await this.spends.signTransfer(select, { kind: "lock", terms }, nonce, (signed) => {
+        const changes = state.trackPayment(nonce, signed, "transfer");
+        const request = { transfer: signed.signedSpend.spend, funding: undefined, answeredAtMillis: undefined };
+        return requestKey === undefined ? changes : [...changes, state.requests.set(requestKey, request)];
+      });
+      return payment && (await this.#submitTransfer(nonce, payment));
+    } finally {
+      this.#sendingRecordKeys.delete(nonce);
+    }
+  }
+
+  listPending() {
+    const { state } = this.context;
+    return [...state.payments.entries].filter(
+      ([key, record]) =>
+        record.state === "transfer" &&
+        !this.#sendingRecordKeys.has(key) &&
+        sumUnspentCoins(state, getSpend(record)) === sumAmounts(getSpend(record).inputs),
+    );
+  }
+
+  async submitPending(): Promise<void> {
+    const transfers = this.listPending();
+    await this.context.state.awaitDurability();
+    await Promise.all(transfers.map(([key, { payment }]) => this.#submitTransfer(key, payment)));
+  }
+
+  /** The coins are read before the decision, so consumed coins without a decision belong to another spend. */
+  async #repeatTransfer(spend: Spend): Promise<TransferOutcome> {
+    const { ledger, network, state } = this.context;
+    const spendId = computeSpendId(network.networkId, spend);
+    await state.awaitDurability();
+    const record = state.payments.entries.get(spend.paymentId.nonce);
+    if (record?.state === "transfer") {
+      // A refusal is not final, because an earlier attempt may still settle.
+      const { kind } = await this.#submitTransfer(spend.paymentId.nonce, record.payment);
+      if (kind !== "refused") return { spendId, kind };
+    }
+    await this.synchronize();
+    const isConsumed = sumUnspentCoins(state, spend) < sumAmounts(spend.inputs);
+    if (reachesPayee(await ledger.getSpendStatus(spend))) return { spendId, kind: "accepted" };
+    return isConsumed ? { spendId, kind: "refused", code: "conflict" } : { spendId, kind: "pending" };
+  }
+
+  async #submitTransfer(recordKey: string, payment: Payment): Promise<TransferOutcome> {
+    const { gateways, isRelayed, network, state } = this.context;
+    const { spend } = payment.signedSpend;
+    const expectedAmount = sumAmounts(spend.inputs);
+    const request = { credential: undefined, payment, expectedAmount, extraVotes: 0, includeCertificate: isRelayed };
+    const outcome = await gateways.submitPayment(request, new Deadline(TRANSFER_TIMEOUT_MILLIS));
+    const spendId = computeSpendId(network.networkId, spend);
+    if (outcome.kind === "refused" && !isRetryable(outcome.code)) {
+      await state.write(state.abandonTransfer(recordKey));
+      return { spendId, ...outcome };
+    }
+    const isAccepted = outcome.kind === "accepted" && (!isRelayed || this.#certifies(outcome.certificate, spendId));
+    return { spendId, kind: isAccepted ? "accepted" : "pending" };
+  }
+
+  #certifies(certificate: Certificate | undefined, spendId: Hex): boolean {
+    const { network, knownCommittees: committees } = this.context;
+    const verdict = certificate && verifyCertificate({ ...network, committees }, certificate);
+    return verdict?.valid === true && verdict.spendId === spendId;
+  }
+}

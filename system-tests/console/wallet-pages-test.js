@@ -1,0 +1,149 @@
+// Usage: node wallet-pages-test.js CHROMIUM WALLET_URL TILL_URL SCREENSHOT_DIRECTORY
+import assert from "node:assert/strict";
+import { chromium } from "playwright-core";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
+const [executablePath, walletUrl = "", tillUrl = "", screenshotDirectory = ""] = process.argv.slice(2);
+const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+/** @type {Error[]} */
+const pageErrors = [];
+
+/** Each context has its own storage, as a phone has. */
+async function createPhone() {
+  const phone = await browser.newContext(PHONE);
+  phone.setDefaultTimeout(90_000);
+  phone.on("weberror", (error) => pageErrors.push(error.error()));
+  return phone;
+}
+
+/** @param {import("playwright-core").BrowserContext} phone @param {string} url */
+async function openPage(phone, url) {
+  const page = await phone.newPage();
+  await page.goto(url);
+  return page;
+}
+
+/** @param {Page} page @param {string} selector @param {RegExp} text */
+async function expectText(page, selector, text) {
+  await page.locator(selector, { hasText: text }).first().waitFor().catch(async (error) => {
+    throw new Error(`${error.message}\nThe page shows:\n${await page.innerText("body")}`);
+  });
+}
+
+/** @param {Page} page @param {string} selector @param {Record<string, string>} fields */
+async function submitForm(page, selector, fields = {}) {
+  await page.locator(selector).evaluate((form) => form.closest("details")?.setAttribute("open", ""));
+  for (const [name, value] of Object.entries(fields)) await page.fill(`${selector} [name=${name}]`, value);
+  await page.click(`${selector} button`);
+}
+
+/** @param {Page} page @param {string} name */
+async function saveScreenshot(page, name) {
+  await page.screenshot({ path: `${screenshotDirectory}/${name}.png`, fullPage: true });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE.viewport.width, name);
+}
+
+async function createWallet() {
+  const page = await openPage(await createPhone(), walletUrl);
+  await submitForm(page, "#create");
+  await expectText(page, "#recovery-code", /-/);
+  const recoveryCode = await page.innerText("#recovery-code");
+  await saveScreenshot(page, "recovery-code");
+  await submitForm(page, "#confirm-backup");
+  return { page, recoveryCode, address: String(await page.textContent("#address")) };
+}
+
+const { page: wallet, recoveryCode } = await createWallet();
+const friend = await createWallet();
+const till = await openPage(wallet.context(), tillUrl);
+
+async function checkPaymentAndRefund() {
+  await submitForm(till, "#charge", { amount: "2.805" });
+  await expectText(till, "#status", /Enter an amount/);
+  await submitForm(till, "#charge", { amount: "2,80" });
+  await submitForm(wallet, "#pay");
+  await expectText(wallet, "#status", /You have 0\.00\. Add 2\.80 first/);
+  await submitForm(wallet, "#top-up");
+  await expectText(wallet, "#balance", /^50\.00$/);
+  await saveScreenshot(till, "till-request");
+  await saveScreenshot(wallet, "wallet-request");
+  await submitForm(wallet, "#pay");
+  await expectText(till, "#status", /^Paid 2\.80$/);
+  await expectText(wallet, "#balance", /^47\.20$/);
+  await saveScreenshot(till, "till-paid");
+  await submitForm(till, "#refund");
+  await expectText(wallet, "#balance", /^50\.00$/);
+}
+
+async function checkKeyIsNotExtractable() {
+  const outcome = await wallet.evaluate(async () => {
+    /** @param {IDBRequest} request @returns {Promise<any>} */
+    const awaitResult = (request) => new Promise((resolve) => request.addEventListener("success", () => resolve(request.result)));
+    const name = (await indexedDB.databases()).find((database) => database.name?.includes("wallet"))?.name;
+    const database = await awaitResult(indexedDB.open(String(name)));
+    const { privateKey } = await awaitResult(database.transaction("keys").objectStore("keys").get("owner"));
+    return crypto.subtle.exportKey("pkcs8", privateKey).then(() => "exported", (error) => error.name);
+  });
+  assert.equal(outcome, "InvalidAccessError");
+}
+
+async function checkSecondTabIsRefused() {
+  const tab = await openPage(wallet.context(), walletUrl);
+  await expectText(tab, "#status", /open in another tab/);
+  assert.equal(await tab.isVisible("main"), false);
+  await tab.close();
+}
+
+/** The payment is accepted only if the reloaded wallet has kept the offset of its first payment. */
+async function checkOfflinePaymentAfterReload() {
+  const remoteTill = await openPage(friend.page.context(), tillUrl);
+  await submitForm(remoteTill, "#charge", { amount: "10" });
+  await wallet.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  await wallet.goto("about:blank");
+  await wallet.context().setOffline(true);
+  await wallet.goto(String(await remoteTill.getAttribute("#invoice-link", "href")));
+  await submitForm(wallet, "#pay");
+  await expectText(wallet, "#balance", /^40\.00$/);
+  await saveScreenshot(wallet, "wallet-offline");
+  const payment = await wallet.inputValue("#payment-code");
+  await submitForm(remoteTill, "#enter-payment", { payment: payment.slice(0, -2) });
+  await expectText(remoteTill, "#status", /not a complete payment code/);
+  await submitForm(remoteTill, "#enter-payment", { payment });
+  await expectText(remoteTill, "#status", /^Paid 10\.00$/);
+  await wallet.context().setOffline(false);
+}
+
+async function checkTransfer() {
+  await submitForm(wallet, "#send", { recipient: friend.address.slice(1), amount: "5" });
+  await expectText(wallet, "#status", /incomplete or mistyped/);
+  await submitForm(wallet, "#send", { recipient: friend.address, amount: "5" });
+  await expectText(wallet, "#status", /^Sent 5\.00$/);
+  await expectText(friend.page, "#balance", /^5\.00$/);
+  await expectText(friend.page, "#history li", /Received\+5\.00/);
+  await expectText(wallet, "#history", /Sent to.*−5\.00.*Paid.*−10\.00.*Paid.*−2\.80.*Received\+50\.00/);
+  await saveScreenshot(wallet, "wallet-history");
+}
+
+async function checkLostPhone() {
+  await wallet.context().close();
+  const mistypedCode = recoveryCode.replace(/^./, (digit) => (digit === "0" ? "1" : "0"));
+  await submitForm(friend.page, "#recover", { code: mistypedCode });
+  await expectText(friend.page, "#status", /does not match its checksum/);
+  await submitForm(friend.page, "#recover", { code: recoveryCode.toUpperCase().replaceAll("-", " ") });
+  await expectText(friend.page, "#status", /^Recovered 35\.00\.$/);
+  await expectText(friend.page, "#balance", /^40\.00$/);
+}
+
+try {
+  await checkPaymentAndRefund();
+  await Promise.all([checkKeyIsNotExtractable(), checkSecondTabIsRefused()]);
+  await checkOfflinePaymentAfterReload();
+  await checkTransfer();
+  await checkLostPhone();
+  assert.deepEqual(pageErrors, []);
+  console.log("passed");
+} finally {
+  await browser.close();
+}
