@@ -67,3 +67,6 @@ It takes two cycles, because one counts everything that its first pause promotes
 
 A rehearsal of 240 s at 2,500/s, with three operators and one watchtower, failed no tap in the 30 s from the first sample on. Its ratios say little: 1.16 for the
 gateways, whose payment ID table was not yet full, 1.11 for the ledger, and 4.4 for the watchtower, which was killed just before its first sample.
+
+A second one, of 720 s at 8,000/s without faults, shared 8 cores with other clusters. Success was at least 0.9997 during the first samples. From second 410 on it was
+overloaded, probably by those clusters, so its success of 0.71 and its ratios of up to 1.75 include a backlog of reversals. It had no violation.

@@ -83,6 +83,9 @@ attempts. That fits the [real run](committee-trade-off.md#faults), whose failure
 The selection still had two faults. The surplus member was always a dead one, and a silent one kept each round in the gateway's heap for 2 s. And a hedge
 gave a silent operator a sample far below its estimate, which improved its rank. Both are fixed; their effect on a real run was not measured.
 
+Two runs on real processes had 8 shared cores and a longer warm-up. At 500/s, a 20-of-32 committee lost twelve operators without a failed tap. At the 2,000/s of
+`twelve-down.json` those cores were overloaded before the fault: 44% succeeded, and the money of some failed taps returned late.
+
 Success in each second after one site's gateways and operators go silent, at 300/s, with a third of the terminals in that site:
 
 | Gateways in each site | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
