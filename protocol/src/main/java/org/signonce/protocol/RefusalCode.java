@@ -10,7 +10,7 @@ import org.signonce.protocol.codec.Encodable;
 /** Why a guarantor, gateway, terminal or the ledger refused one spend. IDs and names are stable. */
 public enum RefusalCode implements Encodable {
     INVALID_SIGNATURE(1, false, "the owner's signature is invalid"),
-    INVALID_LOCK_PROOF(2, false, "a lock proof does not lead to a confirmed batch"),
+    INVALID_LOCK_PROOF(2, false, "a lock proof is invalid"),
     LOCK_MISMATCH(3, false, "a lock does not match its input, or the spend's owner or committee"),
     RANGE_OUT_OF_BOUNDS(4, false, "an input range exceeds its lock's amount"),
     UNKNOWN_COMMITTEE(5, false, "the committee is not registered, or does not include this operator"),

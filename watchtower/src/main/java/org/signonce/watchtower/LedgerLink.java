@@ -138,7 +138,7 @@ final class LedgerLink {
         });
     }
 
-    /** A new committee has no confirmed lock until a batch after its registration, so twice per batch is in time. */
+    /** A new committee has no proven lock until a batch after its registration, so twice per batch is in time. */
     private void refreshOperators() {
         ledger.getRegistry(result -> {
             Duration delay = RETRY_DELAY;

@@ -1,5 +1,6 @@
 package org.signonce.gateway.settlement;
 
+import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,18 +72,15 @@ final class LockFetcher {
             while (callCount < MAX_CALLS_PER_PARTITION && !unsentQueries.isEmpty()) {
                 Query query = unsentQueries.removeFirst();
                 callCount++;
-                ledger.getLock(
-                        query.spend.committeeId(),
-                        query.spend.owner(),
-                        query.lockId,
+                ledger.proveLocks(ledger.getRouting().getSpendPartition(query.spend), List.of(query.lockId),
                         result -> handleResult(query, result));
             }
         }
 
-        private void handleResult(Query query, CallResult<LockStatus> result) {
+        private void handleResult(Query query, CallResult<List<Optional<ProvenLock>>> result) {
             callCount--;
-            if (result instanceof CallResult.Success<LockStatus>(LockStatus status)) {
-                finishQuery(query, status.getProvenLock());
+            if (result instanceof CallResult.Success<List<Optional<ProvenLock>>>(List<Optional<ProvenLock>> locks)) {
+                finishQuery(query, locks.getFirst().orElse(null));
             } else {
                 // Otherwise the queue would wait through one timeout per window while the partition is unreachable.
                 List<Query> failed = new ArrayList<>(unsentQueries);

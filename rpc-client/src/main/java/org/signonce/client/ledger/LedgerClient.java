@@ -229,7 +229,7 @@ public final class LedgerClient {
         caller.call(partition, LedgerMethods.GET_MOVEMENTS, query, callback);
     }
 
-    /** Fails with {@code NOT_FOUND} until the batch that creates the lock has ended. */
+    /** Fails with {@code NOT_FOUND} until the lock is certified or its batch has ended. */
     public void getLock(int committeeId, PublicKey owner, Hash lockId, Consumer<CallResult<LockStatus>> callback) {
         caller.call(routing.getLockPartition(committeeId, owner), LedgerMethods.GET_LOCK, lockId, callback);
     }
