@@ -15,37 +15,11 @@ path. A certificate that has reached the ledger will be confirmed, so the ledger
 
 ## Formats
 
-    LockProof = 1: byte, MerklePath, SignedHeader | 2: byte, lockNumber, signature      over H("lock/proof", lockId, lockNumber)
-    Payment   = SignedSpend, list<ProvenLock>                                            as before; its first byte is 1
-              | 2: byte, owner: key, committeeId, list<ProvenInput>, Payee, PaymentId, signature     written if every proof has tag 2
-    ProvenInput = offset, amount, fallbackTimeMillis, lockAmount, fundingId: hash, lockNumber, signature
+The [protocol](../docs/protocol.md#objects) has the signed proof and the compact payment, and the [ledger protocol](../docs/protocol/ledger.md) methods 346 and 347, operations 18 and 19, and entries
+16 to 18, 50 and 51. All belong to rules version 3, which starts at a logged height.
 
-The decoder computes each `lockId`; the `Spend` and its ID are unchanged. That is about 270 B with one input and 1,090 B with eight.
-A lock number is `height * 2^32 + position`. A lock from an account has the position of its Merkle proof. A certified lock has no leaf yet, so its signed proof states
-`2^31 + sequence * partitionCount + partition`, for ever; `sequence` counts its partition's certified locks of that batch.
-
-| Operation | Fields | Partition | Effect |
-|---|---|---|---|
-| 18 `CollectReturns` | `committeeId, lockId` (any lock of the signer in it, live or closed) | `(committeeId, signer)` | Opens the signer's *return balance* for that committee, for ever. Idempotent |
-| 19 `MoveReturns` | `committeeId, Payee, amount`; the payee's key is the signer | the same | Debits that balance. Creates a certified lock in any open committee, with `fundingId` = operation ID, or credits the account. Once per ID; `insufficient_funds` and `invalid_terms` are final |
-
-| Method | Request | Response |
-|---|---|---|
-| 346 `watch_funds` (owner, auditor) | `committeeId, owner: key, knownLocks: list<i64>` (first 8 bytes of up to 4,096 IDs), `knownReturnedTotal, waitMillis` (at most 30,000) | `isCollecting: bool, returnBalance, returnedTotal, list<LockStatus>`: up to 64 live locks that are not known and have a proof, with signed proofs. It waits until there is such a lock or `returnedTotal`, the sum of all returns so far, differs |
-| 347 `prove_locks` (owner, acquirer, auditor) | up to 256 `lockId`s | `list<optional<ProvenLock>>`, signed; closed locks too |
-| 388 `advance_locks` (primaries) | `height, list<Lock>` | nothing |
-
-`get_lock` and `get_owner_locks` list a certified lock at once, and still give only Merkle proofs.
-
-| Export entry | Fields | Effect |
-|---|---|---|
-| 16 collect returns | `owner: key, committeeId` | From here on, outcome 4 (`returned`) and released coins of this owner and committee add to the return balance and send no credit |
-| 17 move returns | `operationId, committeeId, Payee, amount` | Debits the balance; sends credit 50 or 32 |
-| 18 refund advanced | `spendId, payer: key, owner: key, amount, committeeId` | Directly follows its entry 6 or 7. Adds to the balance; sends credit 51 instead of 42, and no entry 8 follows |
-| 50 certified lock | `Lock` | As 33, which it replaces for spends. **Operation entries of the same batch may already spend the lock** |
-| 51 refund debit | the fields of 42 | Debits the payer and that reserve. Its value is `-amount` |
-
-Return balances count in a summary's `accounts`. All of this belongs to rules version 3, which starts at a logged height.
+R19 signs the creation height. The proof signs the whole lock number, which closing a lock needs. A certified lock has no leaf yet, so its position is
+`2^31 + sequence * partitionCount + partition`. It still gets a leaf, because wallets of 0.2.0 need a Merkle proof.
 
 ## A certified lock
 
@@ -91,3 +65,21 @@ Upgrade order: ledger, guarantors, gateways, terminals, wallets. A terminal of 0
 
 A guarantor verifies one proof for each lock and primary, as before, now in the batch of the owners' signatures. A receiver must verify the proof itself (R2). It does so in the same batch, and
 remembers verified proofs in a bounded cache. A terminal verifies nothing.
+
+With far more wallets than the cache holds, a gateway verifies one more signature for most taps. R2 leaves no way around that.
+
+## Review
+
+Two models that did not write the design reviewed it on paper. The first review preceded the ledger's code, and the second came while it was being tested. Neither found a way to create, lose or double-spend value.
+
+| Finding | Answer |
+|---|---|
+| A woken watch and a replayed advance must wait for the mirror | They do; `CertifiedLockTest` slows each mirror and then destroys its primary |
+| The snapshot falls between a close and its credits, and a lock may close before its credit | It holds the batch's set. The leaf is stored apart from the lock. Tested with a restart there |
+| The refund is spent before its debit, which must not fail | The debit follows the pending reserved credit. Holds and claims are excluded. Tested in the last batch of a window and of an extension |
+| A new committee's lock can pay before gateways know the committee, and their refusal is final | Its proof waits for a whole batch. A primary that restarts in that time may forget to wait |
+| Positions can collide with a Merkle position of depth 31, or overflow | Either gives no number, and such a lock never closes |
+| Watches cost memory and time on the event loop; woken ones bypassed the scheduler | All are bounded and scheduled. An owner with more than 4,096 live locks must merge or reclaim some before it sees more |
+| The rest of a voided spend that was partly released goes to the account; so does a return before `CollectReturns` | Left so. Both only wait |
+| A node of 0.2.0 cannot read a signed proof, and a gateway that inherits one halts | Not fixed; the upgrade order excludes it. Storing reversals without proofs would cost a ledger query for every failed tap |
+| A restored wallet must look for returns in retired committees; a sender can choose a useless fallback time | Duties of the wallet |

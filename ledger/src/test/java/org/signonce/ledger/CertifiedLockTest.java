@@ -1,7 +1,5 @@
 package org.signonce.ledger;
 
-import org.signonce.protocol.Committee;
-import org.signonce.protocol.api.ledger.PartitionStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.LockProof;
@@ -37,6 +36,7 @@ import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
@@ -257,23 +257,29 @@ class CertifiedLockTest {
     }
 
     @Test
-void lockOfANewCommitteeHasNoProofUntilReceiversHadABatchToLearnIt() {
-Cancellable stall = stallBatches();
-OwnedLock source = submitTransfer(lock, 0, 100, ledger.createOwnerKey(0));
-awaitProof(source);
-Committee committee = new Committee(1, ledger.keys.committee.operators(), 4);
-long height = ledger.submit(new Operation.RegisterCommittee(committee), ledger.keys.issuerKey).height();
-SignedSpend transfer = createTransfer(source, 0, 100, new LockTerms(source.owner(), 1, source.lock().fallbackTimeMillis()));
-assertThat(ledger.submit(ledger.certify(transfer)).outcome()).isEqualTo(Outcome.SETTLED);
-FundsQuery query = new FundsQuery(1, source.owner(), List.of(), 0, 1000);
+    void lockOfANewCommitteeHasNoProofUntilReceiversHadABatchToLearnIt() {
+        Cancellable stall = stallBatches();
+        OwnedLock source = submitTransfer(lock, 0, 100, ledger.createOwnerKey(0));
+        awaitProof(source);
+        Committee committee = new Committee(1, ledger.keys.committee.operators(), 4);
+        long height = ledger.submit(new Operation.RegisterCommittee(committee), ledger.keys.issuerKey)
+                .height();
+        SignedSpend transfer = createTransfer(
+                source, 0, 100, new LockTerms(source.owner(), 1, source.lock().fallbackTimeMillis()));
+        assertThat(ledger.submit(ledger.certify(transfer)).outcome()).isEqualTo(Outcome.SETTLED);
+        FundsQuery query = new FundsQuery(1, source.owner(), List.of(), 0, 1000);
 
-assertThat(ledger.<Funds>call(callback -> ledger.client.watchFunds(query, callback)).newLocks()).isEmpty();
-stall.cancel();
-ledger.<PartitionStatus>call(callback -> ledger.client.awaitSealed(0, height + 1, callback));
-assertThat(ledger.<Funds>call(callback -> ledger.client.watchFunds(query, callback)).newLocks()).hasSize(1);
-}
+        assertThat(ledger.<Funds>call(callback -> ledger.client.watchFunds(query, callback))
+                        .newLocks())
+                .isEmpty();
+        stall.cancel();
+        ledger.<PartitionStatus>call(callback -> ledger.client.awaitSealed(0, height + 1, callback));
+        assertThat(ledger.<Funds>call(callback -> ledger.client.watchFunds(query, callback))
+                        .newLocks())
+                .hasSize(1);
+    }
 
-private Cancellable stallBatches() {
+    private Cancellable stallBatches() {
         Cancellable stall = dropCalls("ledger.close_batch");
         ledger.simulation.runFor(Duration.ofSeconds(2));
         return stall;

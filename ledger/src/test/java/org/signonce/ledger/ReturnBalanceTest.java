@@ -146,27 +146,33 @@ class ReturnBalanceTest {
     }
 
     @Test
-void refundsInEveryBatchOfAnExtendedWindowAreCoveredByTheReserve() {
-SigningKey identityKey = ledger.keys.createKey();
-SigningKey reversalKey = ledger.keys.createKey();
-ledger.apply(new Operation.RegisterAcquirer(identityKey.getPublicKey(), reversalKey.getPublicKey()), ledger.keys.issuerKey);
-ledger.apply(new Operation.RegisterReversalKey(reversalKey.getPublicKey()), merchantKey);
-collectReturns();
-ledger.submit(ledger.certify(tap));
-ledger.submit(new Operation.RevokeReversalKey(), reversalKey);
-for (int refundCount = 0; refundCount < 30; refundCount++) {
-if (refundCount == 12) {
-ledger.submit(new Operation.RotateReversalKey(reversalKey.getPublicKey(), ledger.keys.createKey().getPublicKey()), identityKey);
-}
-ledger.apply(new Operation.Refund(tap.spend(), 1), merchantKey);
-}
+    void refundsInEveryBatchOfAnExtendedWindowAreCoveredByTheReserve() {
+        SigningKey identityKey = ledger.keys.createKey();
+        SigningKey reversalKey = ledger.keys.createKey();
+        ledger.apply(
+                new Operation.RegisterAcquirer(identityKey.getPublicKey(), reversalKey.getPublicKey()),
+                ledger.keys.issuerKey);
+        ledger.apply(new Operation.RegisterReversalKey(reversalKey.getPublicKey()), merchantKey);
+        collectReturns();
+        ledger.submit(ledger.certify(tap));
+        ledger.submit(new Operation.RevokeReversalKey(), reversalKey);
+        for (int refundCount = 0; refundCount < 30; refundCount++) {
+            if (refundCount == 12) {
+                ledger.submit(
+                        new Operation.RotateReversalKey(
+                                reversalKey.getPublicKey(),
+                                ledger.keys.createKey().getPublicKey()),
+                        identityKey);
+            }
+            ledger.apply(new Operation.Refund(tap.spend(), 1), merchantKey);
+        }
 
-long expectedReturns = 12L + 1 + SimulatedLedger.REVERSAL_WINDOW_BATCHES;
-assertThat(ledger.getFunds(ownerKey).returnBalance()).isEqualTo(expectedReturns);
-assertAccountBalances(30 - expectedReturns, 870);
-}
+        long expectedReturns = 12L + 1 + SimulatedLedger.REVERSAL_WINDOW_BATCHES;
+        assertThat(ledger.getFunds(ownerKey).returnBalance()).isEqualTo(expectedReturns);
+        assertAccountBalances(30 - expectedReturns, 870);
+    }
 
-private void collectReturns() {
+    private void collectReturns() {
         ledger.apply(new Operation.CollectReturns(0, lock.id()), ownerKey);
     }
 

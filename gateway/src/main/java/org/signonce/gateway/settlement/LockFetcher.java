@@ -1,19 +1,18 @@
 package org.signonce.gateway.settlement;
 
-import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -72,7 +71,9 @@ final class LockFetcher {
             while (callCount < MAX_CALLS_PER_PARTITION && !unsentQueries.isEmpty()) {
                 Query query = unsentQueries.removeFirst();
                 callCount++;
-                ledger.proveLocks(ledger.getRouting().getSpendPartition(query.spend), List.of(query.lockId),
+                ledger.proveLocks(
+                        ledger.getRouting().getSpendPartition(query.spend),
+                        List.of(query.lockId),
                         result -> handleResult(query, result));
             }
         }

@@ -166,6 +166,8 @@ public final class LockQueries {
     }
 
     private boolean isProvable(LockEntry entry) {
-        return (entry.isCertified() && data.registry().isCommitteeAnnounced(entry.terms().committeeId())) || entry.createdHeight() <= archive.getConfirmedHeight();
+        return (entry.isCertified()
+                        && data.registry().isCommitteeAnnounced(entry.terms().committeeId()))
+                || entry.createdHeight() <= archive.getConfirmedHeight();
     }
 }

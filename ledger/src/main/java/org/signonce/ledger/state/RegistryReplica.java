@@ -33,8 +33,8 @@ public final class RegistryReplica {
     private final Map<PublicKey, Evidence> convictions = new LinkedHashMap<>();
     private final OpenBatch batch;
 
-/** It is in no snapshot and affects no decision. */
-private final Map<Integer, Long> registrationHeights = new TreeMap<>();
+    /** It is in no snapshot and affects no decision. */
+    private final Map<Integer, Long> registrationHeights = new TreeMap<>();
 
     private Map<Integer, Committee> committeesById = Map.of();
 
@@ -96,12 +96,12 @@ private final Map<Integer, Long> registrationHeights = new TreeMap<>();
     }
 
     /** Returns whether a whole batch has passed since the committee's registration, in which receivers poll the registry. */
-boolean isCommitteeAnnounced(int committeeId) {
-Long height = registrationHeights.get(committeeId);
-return height == null || batch.getHeight() > height + 1;
-}
+    boolean isCommitteeAnnounced(int committeeId) {
+        Long height = registrationHeights.get(committeeId);
+        return height == null || batch.getHeight() > height + 1;
+    }
 
-boolean isOperator(PublicKey key) {
+    boolean isOperator(PublicKey key) {
         return genesisOperators.contains(key) || joinedOperators.containsKey(key);
     }
 
@@ -148,9 +148,9 @@ boolean isOperator(PublicKey key) {
         switch (registration.operation()) {
             case Operation.RegisterOperator(OperatorRecord operator) -> joinedOperators.put(operator.key(), operator);
             case Operation.RegisterCommittee(Committee committee) -> {
-addCommittee(committee);
-registrationHeights.put(committee.id(), height);
-}
+                addCommittee(committee);
+                registrationHeights.put(committee.id(), height);
+            }
             case Operation.RetireCommittee(int committeeId) -> retirementHeights.putIfAbsent(committeeId, height);
             default -> throw new IllegalArgumentException("not a registry operation: " + registration.operation());
         }
