@@ -1,6 +1,7 @@
 package org.signonce.systemtests;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 import org.signonce.client.Ledger;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.Directories;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
 import org.signonce.cluster.local.LocalCluster;
@@ -81,6 +84,7 @@ final class BackOfficeBenchmark {
                 benchmark.addPayments(Long.parseLong(arguments[index]));
                 benchmark.measureQueries();
             }
+            benchmark.measureIndexing();
         }
         System.exit(0);
     }
@@ -182,6 +186,28 @@ final class BackOfficeBenchmark {
             });
             measure("event, " + name, () -> countEvents(createApiKey(merchant)));
         }
+    }
+
+    /** Deletes the indexes, and waits until the restarted ledger has built them again. */
+    private void measureIndexing() throws Exception {
+        cluster.stopNodes(deployment.listNodes(Role.LEDGER));
+        for (NodeSpec node : deployment.listNodes(Role.LEDGER)) {
+            try (var indexes = Files.newDirectoryStream(deployment.getDataDirectory(node), "payment-index-*")) {
+                for (Path index : indexes) {
+                    Directories.deleteRecursively(index);
+                }
+            }
+        }
+        cluster.startAll(_ -> {});
+        measure("indexed payment", () -> {
+            api.sendRequest(
+                            0,
+                            createApiKey(largeMerchant),
+                            "/v1/payments/" + samples.getFirst().id(),
+                            null)
+                    .requireSuccess();
+            return offset * OWNER_COUNT;
+        });
     }
 
     private long countEvents(String apiKey) throws Exception {

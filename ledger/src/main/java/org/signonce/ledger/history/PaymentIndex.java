@@ -1,17 +1,21 @@
 package org.signonce.ledger.history;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
@@ -19,7 +23,6 @@ import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -29,23 +32,50 @@ import org.signonce.protocol.crypto.PublicKey;
  * Finds the blocks that hold the events of a spend ID, a payment ID or a payee, with blocking, thread-safe operations. Keys
  * are truncated hashes, so a caller filters what it reads. No decision depends on the index, and it can be derived again.
  *
+ * <p>A database key for each ID would cost more than settling its payment. So an entry is one word, a hash and the ordinal of its
+ * block. Entries collect in memory, and are written as a sorted <i>run</i> with many of them in each key.
+ *
  * <pre>
- * spend ID    first word, pointer
- * payment ID  hash, payee's hash (4 bytes), pointer
- * feed        payee's hash + kind, height, block index, pointer
- * block       0, pointer, height, block index
+ * IDs    bucket, run, entries
+ * feed   hash of payee and kind, position of the last entry's block, run, entries
+ * block  0, run, ordinal, position, pointer
  * </pre>
  */
 @SuppressWarnings("ByteBufferBackingArray") // startKey allocates every buffer.
 public final class PaymentIndex implements Closeable {
     private static final Domain KEY_DOMAIN = new Domain("ledger/payment-index");
-    private static final byte VERSION = 1;
-    private static final int POINTER_BYTES = 7;
-    private static final int LOCATION_BYTES = Long.BYTES + Integer.BYTES + POINTER_BYTES;
+    private static final byte VERSION = 2;
+    private static final int POSITION_BYTES = Long.BYTES + Integer.BYTES;
+    private static final long ORDINAL_MASK = (1 << 20) - 1;
+    private static final long HASH_MASK = ~ORDINAL_MASK;
+    private static final long BUCKET_MASK = 0xffffL << 48;
+
+    /** The bits of a payment ID's hash that come from its payee. */
+    private static final long PAYEE_MASK = 0xffL << 20;
+
+    private static final int ID_TAG = 1;
+    private static final int FEED_TAG = 2;
+    private static final int MAX_ENTRIES_PER_KEY = 32;
+
+    /** These bound the memory of a run, and what a restart reads again. */
+    private static final int MAX_RUN_BLOCKS = 65_536;
+
+    private static final int MAX_RUN_BATCHES = 4096;
     private static final PaymentEvent.Position START = PaymentEvent.Position.createStartOfBatch(1);
 
     private final StreamStore store;
     private final NetworkId networkId;
+    private final int maxRunEntries;
+    private final LongArrayList idEntries = new LongArrayList();
+
+    /** Chains the entries of each bucket, from the newest. A link is an index plus 1. */
+    private final int[] bucketLinks = new int[1 << 16];
+
+    private final IntArrayList entryLinks = new IntArrayList();
+    private final LongArrayList feedEntries = new LongArrayList();
+    private final List<BlockLocation> runBlocks = new ArrayList<>();
+    private PaymentEvent.Position runStart = START;
+    private PaymentEvent.Position indexedEnd = START;
     private @Nullable SortedKeys keys;
     private long lineage;
     private boolean isCorrupt;
@@ -59,6 +89,8 @@ public final class PaymentIndex implements Closeable {
     public PaymentIndex(StreamStore store) {
         this.store = store;
         networkId = store.getSetup().networkId();
+        // Large runs save nothing in memory.
+        maxRunEntries = isPersistent() ? 1 << 20 : 32;
     }
 
     /** Returns false for a disk without a path, on which the index is empty at each start. */
@@ -71,6 +103,15 @@ public final class PaymentIndex implements Closeable {
      * belong to a history of {@code historyLineage} that ends at {@code historyEnd}.
      */
     public synchronized PaymentEvent.Position open(long historyLineage, PaymentEvent.Position historyEnd)
+            throws IOException {
+        clearRun(START);
+        indexedEnd = START;
+        runStart = readStoredEnd(historyLineage, historyEnd);
+        indexedEnd = runStart;
+        return runStart;
+    }
+
+    private PaymentEvent.Position readStoredEnd(long historyLineage, PaymentEvent.Position historyEnd)
             throws IOException {
         lineage = historyLineage;
         openKeys(isCorrupt);
@@ -89,85 +130,84 @@ public final class PaymentIndex implements Closeable {
         return START;
     }
 
-    /** Appends the keys of a block's {@code events} to {@code output}. Does not block. */
-    public void collectKeys(BlockLocation block, List<PaymentEvent> events, List<byte[]> output) {
-        if (events.isEmpty()) {
+    /** Adds the next block. One that is already in the run is ignored. */
+    public synchronized void addBlock(BlockLocation block, List<PaymentEvent> events) {
+        if (events.isEmpty()
+                || (!runBlocks.isEmpty() && !runBlocks.getLast().getEnd().isBefore(block.getEnd()))) {
             return;
         }
-        output.add(putPosition(putPointer(startKey(0, LOCATION_BYTES), block.pointer()), block.getPosition(0))
-                .array());
-        Map<PublicKey, Long> payeeHashes = new HashMap<>();
-        LongOpenHashSet feedPrefixes = new LongOpenHashSet();
+        int ordinal = runBlocks.size();
+        runBlocks.add(block);
+        LongOpenHashSet feedHashes = new LongOpenHashSet();
         for (PaymentEvent event : events) {
             Spend spend = event.spend();
-            output.add(putPointer(startKey(spend.id().word0(), POINTER_BYTES), block.pointer())
-                    .array());
+            addIdEntry((spend.id().word0() & HASH_MASK) | ordinal);
             if (spend.isMerchantPayment()) {
-                long payeeHash = payeeHashes.computeIfAbsent(spend.payee().key(), this::computeHash);
-                ByteBuffer key = startKey(computeHash(spend.paymentId()), Integer.BYTES + POINTER_BYTES);
-                output.add(
-                        putPointer(key.putInt((int) payeeHash), block.pointer()).array());
-                feedPrefixes.add(payeeHash + event.kind().getId());
+                long payeeHash = computePayeeHash(spend.payee().key());
+                addIdEntry(computePaymentHash(spend.paymentId(), payeeHash) | ordinal);
+                long feedHash = computeFeedHash(payeeHash, event.kind());
+                if (feedHashes.add(feedHash)) {
+                    feedEntries.add(feedHash | ordinal);
+                }
             }
         }
-        feedPrefixes.forEach((long prefix) -> output.add(
-                putPointer(putPosition(startKey(prefix, LOCATION_BYTES), block.getPosition(0)), block.pointer())
-                        .array()));
     }
 
-    /** Adds {@code newKeys}, which complete the index up to {@code end}. */
-    public void addKeys(List<byte[]> newKeys, PaymentEvent.Position end) throws IOException {
-        // Sorted keys cause fewer cache misses in the write buffer.
-        newKeys.sort(Arrays::compareUnsigned);
-        callKeys(open -> {
-            open.addAll(
-                    newKeys,
-                    new ByteWriter()
-                            .writeByte(VERSION)
-                            .writeLong(lineage)
-                            .write(end)
-                            .toByteArray());
-            return null;
-        });
+    /** States that all blocks before {@code end} are added, and writes the run if it is due. */
+    public synchronized void advanceTo(PaymentEvent.Position end) throws IOException {
+        indexedEnd = end;
+        if (idEntries.size() >= maxRunEntries
+                || runBlocks.size() >= MAX_RUN_BLOCKS
+                || end.height() - runStart.height() >= MAX_RUN_BATCHES) {
+            writeRun();
+            clearRun(end);
+        }
     }
 
-    /** Returns the blocks that may hold an event that {@code query} selects, oldest first. */
-    public List<BlockLocation> findBlocks(PaymentQuery query) throws IOException {
-        Set<Long> pointers = new TreeSet<>();
+    /** Returns the blocks that may hold an event that {@code query} selects, oldest first: at least all before {@code end}. */
+    public synchronized List<BlockLocation> findBlocks(PaymentQuery query, PaymentEvent.Position end)
+            throws IOException {
+        requireIndexed(end);
+        Set<BlockLocation> blocks = new TreeSet<>(Comparator.comparing(BlockLocation::getEnd));
         for (Hash spendId : query.spendIds()) {
-            collectPointers(startKey(spendId.word0(), 0).array(), POINTER_BYTES, pointers);
+            collectBlocks(spendId.word0(), HASH_MASK, blocks);
         }
         PublicKey payee = query.payee();
         for (PaymentId paymentId : query.paymentIds()) {
-            ByteBuffer prefix = payee == null
-                    ? startKey(computeHash(paymentId), 0)
-                    : startKey(computeHash(paymentId), Integer.BYTES).putInt((int) computeHash(payee));
-            collectPointers(prefix.array(), Integer.BYTES + POINTER_BYTES, pointers);
+            collectBlocks(
+                    computePaymentHash(paymentId, payee == null ? 0 : computePayeeHash(payee)),
+                    payee == null ? HASH_MASK & ~PAYEE_MASK : HASH_MASK,
+                    blocks);
         }
-        List<BlockLocation> blocks = new ArrayList<>();
-        for (long pointer : pointers) {
-            byte[] key = Objects.requireNonNull(
-                    findCeiling(putPointer(startKey(0, POINTER_BYTES), pointer).array()));
-            ByteBuffer fields = ByteBuffer.wrap(key).position(SortedKeys.PREFIX_BYTES + POINTER_BYTES);
-            blocks.add(new BlockLocation(fields.getLong(), fields.getInt(), pointer));
-        }
-        return blocks;
+        return List.copyOf(blocks);
     }
 
     /** Returns the oldest block from that of {@code start} on that may hold an event of {@code payee} and {@code kind}. */
-    public @Nullable BlockLocation findFeedBlock(PublicKey payee, PaymentEvent.Kind kind, PaymentEvent.Position start)
+    public synchronized @Nullable BlockLocation findFeedBlock(
+            PublicKey payee, PaymentEvent.Kind kind, PaymentEvent.Position start, PaymentEvent.Position end)
             throws IOException {
-        byte[] key = findCeiling(putPosition(startKey(computeHash(payee) + kind.getId(), LOCATION_BYTES), start)
-                .array());
-        // The prefix of a key of another type can collide with this one.
-        while (key != null && key.length != SortedKeys.PREFIX_BYTES + LOCATION_BYTES) {
-            key = findSuccessor(key);
+        requireIndexed(end);
+        long hash = computeFeedHash(computePayeeHash(payee), kind);
+        byte[] key = findCeiling(
+                putPosition(startKey(hash | FEED_TAG, POSITION_BYTES), start).array());
+        if (key != null) {
+            return searchFeedKey(key, start);
         }
-        if (key == null) {
-            return null;
+        int firstIndex = 0;
+        for (int endIndex = feedEntries.size(); firstIndex < endIndex; ) {
+            int middle = (firstIndex + endIndex) >>> 1;
+            if (start.isBefore(getRunBlock(feedEntries.getLong(middle)).getEnd())) {
+                endIndex = middle;
+            } else {
+                firstIndex = middle + 1;
+            }
         }
-        ByteBuffer fields = ByteBuffer.wrap(key).position(SortedKeys.PREFIX_BYTES);
-        return new BlockLocation(fields.getLong(), fields.getInt(), getLastPointer(key));
+        for (int index = firstIndex; index < feedEntries.size(); index++) {
+            if ((feedEntries.getLong(index) & HASH_MASK) == hash) {
+                return getRunBlock(feedEntries.getLong(index));
+            }
+        }
+        return null;
     }
 
     @Override
@@ -176,20 +216,131 @@ public final class PaymentIndex implements Closeable {
         closeKeys();
     }
 
-    private void collectPointers(byte[] prefix, int suffixBytes, Set<Long> pointers) throws IOException {
-        byte[] key = findCeiling(prefix);
-        while (key != null
-                && pointers.size() < PaymentQuery.MAX_EVENTS
-                && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)) {
-            if (key.length == SortedKeys.PREFIX_BYTES + suffixBytes) {
-                pointers.add(getLastPointer(key));
-            }
-            key = findSuccessor(key);
+    /** The index may have been opened again since a query waited for it. */
+    private void requireIndexed(PaymentEvent.Position end) throws IOException {
+        if (indexedEnd.isBefore(end)) {
+            throw new IOException("the payment index ends at %s, before %s".formatted(indexedEnd, end));
         }
     }
 
-    private byte @Nullable [] findSuccessor(byte[] key) throws IOException {
-        return findCeiling(Arrays.copyOf(key, key.length + 1));
+    private void writeRun() throws IOException {
+        long runId = runBlocks.isEmpty() ? 0 : runBlocks.getFirst().pointer();
+        List<byte[]> runKeys = new ArrayList<>();
+        for (BlockLocation block : runBlocks) {
+            ByteBuffer key = startBlockKey(runId, runKeys.size());
+            runKeys.add(putPosition(key, block.getPosition(0))
+                    .putLong(block.pointer())
+                    .array());
+        }
+        packEntries(
+                idEntries,
+                BUCKET_MASK,
+                last -> startKey((last & BUCKET_MASK) | ID_TAG, Long.BYTES).putLong(runId),
+                runKeys);
+        packEntries(
+                feedEntries,
+                HASH_MASK,
+                last -> putPosition(
+                                startKey((last & HASH_MASK) | FEED_TAG, POSITION_BYTES + Long.BYTES),
+                                getRunBlock(last).getPosition(0))
+                        .putLong(runId),
+                runKeys);
+        byte[] label = new ByteWriter()
+                .writeByte(VERSION)
+                .writeLong(lineage)
+                .write(indexedEnd)
+                .toByteArray();
+        callKeys(open -> {
+            open.addAll(runKeys, label);
+            return null;
+        });
+    }
+
+    /** Sorts {@code entries}, and appends keys for each group with equal bits in {@code groupMask}. A key's last entry gives its head. */
+    private static void packEntries(
+            LongArrayList entries, long groupMask, LongFunction<ByteBuffer> heads, List<byte[]> output) {
+        long[] words = entries.elements();
+        Arrays.sort(words, 0, entries.size());
+        for (int start = 0, end = 1; start < entries.size(); end++) {
+            if (end == entries.size()
+                    || end - start == MAX_ENTRIES_PER_KEY
+                    || ((words[start] ^ words[end]) & groupMask) != 0) {
+                ByteBuffer head = heads.apply(words[end - 1]).flip();
+                ByteBuffer key = ByteBuffer.allocate(head.remaining() + (end - start) * Long.BYTES)
+                        .put(head);
+                key.asLongBuffer().put(words, start, end - start);
+                output.add(key.array());
+                start = end;
+            }
+        }
+    }
+
+    private void clearRun(PaymentEvent.Position start) {
+        idEntries.clear();
+        entryLinks.clear();
+        Arrays.fill(bucketLinks, 0);
+        feedEntries.clear();
+        runBlocks.clear();
+        runStart = start;
+    }
+
+    private void collectBlocks(long hash, long mask, Set<BlockLocation> blocks) throws IOException {
+        callKeys(open -> {
+            open.visitKeys(startKey((hash & BUCKET_MASK) | ID_TAG, 0).array(), key -> {
+                ByteBuffer fields = ByteBuffer.wrap(key).position(SortedKeys.PREFIX_BYTES);
+                for (long runId = fields.getLong(); fields.hasRemaining(); ) {
+                    long entry = fields.getLong();
+                    if (((entry ^ hash) & mask) == 0 && blocks.size() < PaymentQuery.MAX_EVENTS) {
+                        blocks.add(readBlock(runId, entry));
+                    }
+                }
+            });
+            return null;
+        });
+        for (int link = bucketLinks[getBucket(hash)]; link != 0; link = entryLinks.getInt(link - 1)) {
+            long entry = idEntries.getLong(link - 1);
+            if (((entry ^ hash) & mask) == 0 && blocks.size() < PaymentQuery.MAX_EVENTS) {
+                blocks.add(getRunBlock(entry));
+            }
+        }
+    }
+
+    private void addIdEntry(long entry) {
+        idEntries.add(entry);
+        entryLinks.add(bucketLinks[getBucket(entry)]);
+        bucketLinks[getBucket(entry)] = idEntries.size();
+    }
+
+    private static int getBucket(long hash) {
+        return (int) (hash >>> Long.numberOfTrailingZeros(BUCKET_MASK));
+    }
+
+    /** Requires that the last block of {@code key} is not before {@code start}. */
+    private BlockLocation searchFeedKey(byte[] key, PaymentEvent.Position start) throws IOException {
+        ByteBuffer fields = ByteBuffer.wrap(key).position(SortedKeys.PREFIX_BYTES + POSITION_BYTES);
+        long runId = fields.getLong();
+        LongBuffer entries = fields.asLongBuffer();
+        int firstIndex = 0;
+        for (int lastIndex = entries.limit() - 1; firstIndex < lastIndex; ) {
+            int middle = (firstIndex + lastIndex) >>> 1;
+            if (start.isBefore(readBlock(runId, entries.get(middle)).getEnd())) {
+                lastIndex = middle;
+            } else {
+                firstIndex = middle + 1;
+            }
+        }
+        return readBlock(runId, entries.get(firstIndex));
+    }
+
+    private BlockLocation getRunBlock(long entry) {
+        return runBlocks.get((int) (entry & ORDINAL_MASK));
+    }
+
+    private BlockLocation readBlock(long runId, long entry) throws IOException {
+        ByteBuffer head = startBlockKey(runId, (int) (entry & ORDINAL_MASK));
+        ByteBuffer fields = ByteBuffer.wrap(Objects.requireNonNull(findCeiling(head.array())))
+                .position(head.position());
+        return new BlockLocation(fields.getLong(), fields.getInt(), fields.getLong());
     }
 
     private byte @Nullable [] findCeiling(byte[] key) throws IOException {
@@ -240,25 +391,31 @@ public final class PaymentIndex implements Closeable {
         }
     }
 
-    private long computeHash(Encodable value) {
-        return networkId.hash(KEY_DOMAIN, value).word0();
+    private long computePayeeHash(PublicKey payee) {
+        return networkId.hash(KEY_DOMAIN, payee.point()).word0();
+    }
+
+    private static long computePaymentHash(PaymentId id, long payeeHash) {
+        long hash = HashCommon.murmurHash3(
+                HashCommon.murmurHash3(HashCommon.murmurHash3(id.terminalId()) + id.nonceHigh()) + id.nonceLow());
+        return (hash & HASH_MASK & ~PAYEE_MASK) | (payeeHash & PAYEE_MASK);
+    }
+
+    private static long computeFeedHash(long payeeHash, PaymentEvent.Kind kind) {
+        return HashCommon.murmurHash3(payeeHash + kind.getId()) & HASH_MASK;
     }
 
     private static ByteBuffer startKey(long prefix, int suffixBytes) {
         return ByteBuffer.allocate(SortedKeys.PREFIX_BYTES + suffixBytes).putLong(prefix);
     }
 
+    private static ByteBuffer startBlockKey(long runId, int ordinal) {
+        return startKey(0, 2 * Long.BYTES + Integer.BYTES + POSITION_BYTES)
+                .putLong(runId)
+                .putInt(ordinal);
+    }
+
     private static ByteBuffer putPosition(ByteBuffer key, PaymentEvent.Position position) {
         return key.putLong(position.height()).putInt(position.blockIndex());
-    }
-
-    private static ByteBuffer putPointer(ByteBuffer key, long pointer) {
-        return key.put((byte) (pointer >>> 48))
-                .putShort((short) (pointer >>> 32))
-                .putInt((int) pointer);
-    }
-
-    private static long getLastPointer(byte[] key) {
-        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) & (-1L >>> Byte.SIZE);
     }
 }

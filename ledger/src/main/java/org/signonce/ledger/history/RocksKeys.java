@@ -131,6 +131,18 @@ final class RocksKeys implements SortedKeys {
     }
 
     @Override
+    public void visitKeys(byte[] prefix, KeyVisitor visitor) throws IOException {
+        try (RocksIterator iterator = database.newIterator(searchOptions)) {
+            for (iterator.seek(prefix); iterator.isValid(); iterator.next()) {
+                visitor.visitKey(iterator.key());
+            }
+            iterator.status();
+        } catch (RocksDBException exception) {
+            throw new IOException(exception);
+        }
+    }
+
+    @Override
     public long verify() throws IOException {
         try {
             database.verifyChecksum();

@@ -1,6 +1,7 @@
 package org.signonce.ledger.history;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,18 @@ interface SortedKeys {
 
     /** Returns the least key that is not below {@code key} and has the same prefix, or null. */
     byte @Nullable [] findCeiling(byte[] key) throws IOException;
+
+    /** Visits, in order, the keys that start with {@code prefix}, which has {@link #PREFIX_BYTES}. */
+    default void visitKeys(byte[] prefix, KeyVisitor visitor) throws IOException {
+        for (byte[] key = findCeiling(prefix); key != null; key = findCeiling(Arrays.copyOf(key, key.length + 1))) {
+            visitor.visitKey(key);
+        }
+    }
+
+    @FunctionalInterface
+    interface KeyVisitor {
+        void visitKey(byte[] key) throws IOException;
+    }
 
     /** Verifies all checksums and returns the stored bytes. */
     long verify() throws IOException;

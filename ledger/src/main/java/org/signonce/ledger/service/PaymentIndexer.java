@@ -36,7 +36,10 @@ final class PaymentIndexer {
     private static final Duration IDLE_DELAY = Duration.ofSeconds(1);
     private static final long MAX_WAIT_MILLIS = 3_000;
     private static final int MAX_BATCHES_PER_STEP = 16;
-    private static final int MAX_KEYS_PER_STEP = 16_384;
+    private static final int MAX_EVENTS_PER_STEP = 4096;
+
+    /** Between the steps for a backlog that no query awaits, so that it takes a fraction of a core. */
+    private static final Duration STEP_DELAY = Duration.ofMillis(25);
 
     private record Waiter(
             PaymentEvent.Position target, long deadlineMillis, Consumer<CallResult<PaymentEvent.Position>> callback) {}
@@ -124,7 +127,11 @@ final class PaymentIndexer {
             case CallResult.Success<Backlog>(Backlog remaining) -> {
                 isFailing &= backlog == null;
                 backlog = remaining;
-                runStep(target);
+                if (waiters.isEmpty() && !remaining.blocks().isEmpty()) {
+                    environment.schedule(STEP_DELAY, () -> runStep(target));
+                } else {
+                    runStep(target);
+                }
             }
             case CallResult.Failure<Backlog> failure -> {
                 if (!isFailing) {
@@ -180,18 +187,18 @@ final class PaymentIndexer {
 
     /** Blocks, and returns what remains of {@code pending}. */
     private Backlog indexBlocks(Supplier<HistorySource> sources, Backlog pending) throws IOException {
-        List<byte[]> keys = new ArrayList<>();
+        int eventCount = 0;
         int blockCount = 0;
-        while (blockCount < pending.blocks().size() && keys.size() < MAX_KEYS_PER_STEP) {
+        while (blockCount < pending.blocks().size() && eventCount < MAX_EVENTS_PER_STEP) {
             BlockLocation block = pending.blocks().get(blockCount++);
             List<StoredPaymentEvent> events = StoredPaymentEvent.readBlock(
                     partition.getParameters().networkId(), sources.get(), block, /* includesCertificates= */ true);
-            index.collectKeys(
-                    block, events.stream().map(StoredPaymentEvent::event).toList(), keys);
+            index.addBlock(block, events.stream().map(StoredPaymentEvent::event).toList());
+            eventCount += events.size();
         }
         var remaining = new Backlog(
                 pending.blocks().subList(blockCount, pending.blocks().size()), pending.end());
-        index.addKeys(keys, remaining.getStart());
+        index.advanceTo(remaining.getStart());
         return remaining;
     }
 }

@@ -62,7 +62,7 @@ final class PaymentQueries {
     void findPayments(PaymentQuery query, Consumer<CallResult<List<PaymentEvent>>> reply) {
         runQuery(
                 lookupLoader,
-                (sources, end) -> new StoredPage(findEvents(sources, query), end, false),
+                (sources, end) -> new StoredPage(findEvents(sources, query, end), end, false),
                 result -> reply.accept(result.map(PaymentFeedPage::events)));
     }
 
@@ -84,9 +84,9 @@ final class PaymentQueries {
         return new CallResult.Success<>(new PaymentFeedPage(events, page.next(), page.hasMore()));
     }
 
-    private List<StoredPaymentEvent> findEvents(Supplier<HistorySource> sources, PaymentQuery query)
-            throws IOException {
-        return index.findBlocks(query).stream()
+    private List<StoredPaymentEvent> findEvents(
+            Supplier<HistorySource> sources, PaymentQuery query, PaymentEvent.Position end) throws IOException {
+        return index.findBlocks(query, end).stream()
                 .flatMap(block ->
                         StoredPaymentEvent.readBlock(networkId, sources.get(), block, query.includesCertificates())
                                 .stream())
@@ -100,7 +100,7 @@ final class PaymentQueries {
         Map<PaymentEvent.Kind, BlockLocation> nextBlocks = new EnumMap<>(PaymentEvent.Kind.class);
         for (PaymentEvent.Kind kind :
                 query.kind() == null ? List.of(PaymentEvent.Kind.values()) : List.of(query.kind())) {
-            seekBlock(nextBlocks, query.payee(), kind, query.start());
+            seekBlock(nextBlocks, query.payee(), kind, query.start(), end);
         }
         List<StoredPaymentEvent> events = new ArrayList<>();
         int decodedCount = 0;
@@ -125,7 +125,7 @@ final class PaymentQueries {
             }
             for (PaymentEvent.Kind kind : PaymentEvent.Kind.values()) {
                 if (block.equals(nextBlocks.get(kind))) {
-                    seekBlock(nextBlocks, query.payee(), kind, block.getEnd());
+                    seekBlock(nextBlocks, query.payee(), kind, block.getEnd(), end);
                 }
             }
         }
@@ -136,9 +136,10 @@ final class PaymentQueries {
             Map<PaymentEvent.Kind, BlockLocation> nextBlocks,
             PublicKey payee,
             PaymentEvent.Kind kind,
-            PaymentEvent.Position start)
+            PaymentEvent.Position start,
+            PaymentEvent.Position end)
             throws IOException {
-        BlockLocation block = index.findFeedBlock(payee, kind, start);
+        BlockLocation block = index.findFeedBlock(payee, kind, start, end);
         if (block == null) {
             nextBlocks.remove(kind);
         } else {
