@@ -16,5 +16,5 @@ sleeps after each request pays for a context switch and a cold cache each time. 
 
 A gateway's profile in the second run was flat: socket writes 12%, TLS 9%, validation 9%, decoding 4%, reads 2% and `TCP_INFO` 1%.
 
-Accepting on an I/O thread let handshakes overflow the accept queue in a mass reconnection, so the event loop accepts. It refuses
+Accepting on an I/O thread let handshakes overflow the accept queue in a mass reconnection, so the event loop accepted; now [a thread of its own](capacity-on-separate-gates.md#one-accept-per-poll) does. It refuses
 connections near the limit of file descriptors, which the logs need too.
