@@ -36,3 +36,19 @@ The difference is within the variation between rounds. It was not measured at pe
   split was lost among the start-up failovers. The page now sorts by when it first saw each one.
 - The first version of that treated only the first snapshot as history. On a cold start no controller answers within
   the first 500 ms, so old operations got the current time. The rule is now per operator.
+
+## A verdict and a timeline
+
+One dead node and a dead network had the same amber, and a failure between two visits left no trace. So the decision on polling is reversed:
+the console now asks every 2 s without a page, but only for readiness, gateway metrics and ledger status. It asks a controller only while its operator
+is unhealthy. The cost of that was not measured again.
+
+| Fault | Cause | Change |
+|---|---|---|
+| False alarms at the first load | No controller answers in the first 500 ms | The readiness of an operator's nodes decides until one does |
+| One double spend counted twice | Counters count refusals, and one spend can be refused several times | Gateways list 24-bit fingerprints of the coins, and the console counts distinct ones |
+| A stale "Confirmed" | The page kept the last successful answer | It reads the payment every second, and shows only the newest answer or "Unknown" |
+| Old payments not found | A search of the newest batches | The [payment index](back-office.md) |
+| Focus lost at each batch | Elements were replaced | They are updated in place |
+
+The browser test checks the layout for 60 operators with a real snapshot whose operators are repeated, not with 60 running ones.

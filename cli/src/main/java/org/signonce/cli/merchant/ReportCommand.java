@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.signonce.cli.common.CommandException;
@@ -36,6 +37,11 @@ final class ReportCommand extends ApiCommand {
 
     @Override
     void execute() throws IOException, InterruptedException {
+        if (Files.isDirectory(file)) {
+            throw new IllegalArgumentException("--write must name a file, got the directory " + file);
+        }
+        AtomicFiles.createDirectories(
+                Objects.requireNonNull(file.toAbsolutePath().getParent()));
         Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
         try (ApiClient client = openClient();
                 InputStream report = client.openResponse("/v1/settlement/report" + dates.formatQuery(), null)) {
