@@ -102,3 +102,7 @@ Two independent model reviews read this design against the code before it was me
 
 A completion first waited for its release before it reported to its queue. A contested probe then kept honest reversals behind it waiting for the 3 s of retries,
 which `ReversalBacklogTest` caught. A probe of an uncontested lane now reports at once.
+
+A first run of the split-votes workload, 20 s at 100 taps/s on eight shared cores, released 2,062 ranges with a median of 1.5 s. Its p99 was 13.6 s, against a target of 5 s.
+The run killed a node of one of the five operators that answered. The cause was not isolated. A failover that outlasts the 3 s of retries leaves a completion to the contested
+lane, which probes once a second and waits 2 s for silent operators each time.
