@@ -27,6 +27,8 @@ import {
 } from "./common.js";
 import { abbreviateKey, renderBalance, renderHistory } from "./wallet-view.js";
 
+/** A till takes longer to scan a code than a gate takes to read a tap. */
+const RELEASE_DELAY_MILLIS = 60_000;
 const HISTORY_LIMIT = 50;
 
 function parseAddress(text: string): string {
@@ -163,7 +165,7 @@ async function openPage(): Promise<void> {
   const invoiceCode = takeFragmentParameter("invoice");
   const { network, config } = await loadConfig();
   const name = `wallet/${network.networkId}`;
-  const options = { gatewayUrls: config.gateway_urls };
+  const options = { gatewayUrls: config.gateway_urls, releaseDelayMillis: RELEASE_DELAY_MILLIS };
   const startPage = (wallet: Wallet) => {
     const page = new WalletPage(wallet, options, config.top_up_url);
     page.start();

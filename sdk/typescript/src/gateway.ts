@@ -3,6 +3,7 @@ import {
   type Codec,
   count,
   encode,
+  enumeration,
   type Hex,
   list,
   optional,
@@ -12,12 +13,14 @@ import {
   union,
   varint,
 } from "./codec.js";
-import { hashCodec, keyCodec } from "./crypto.js";
+import { hashCodec, keyCodec, signatureCodec } from "./crypto.js";
 import { GatewayRouter, KEPT_GATEWAYS } from "./gateway-router.js";
 import type { Network } from "./network.js";
 import {
   amountCodec,
   type Payment,
+  type PaymentId,
+  type ProvenLock,
   paymentIdCodec,
   provenLockCodec,
   type Spend,
@@ -33,6 +36,8 @@ import { type Certificate, certificateCodec } from "./votes.js";
 
 const MAX_REQUEST_TIMEOUT_MILLIS = 60_000;
 const ATTEMPT_TIMEOUT_MILLIS = 5_000;
+const RELEASE_TIMEOUT_MILLIS = 6_000;
+export const MAX_RELEASE_ORDERS = 32;
 const PROBE_TIMEOUT_MILLIS = 10_000;
 /** The gateway's timeout is shorter by this much, so that its answer to a late payment does not count as silence. */
 const REPLY_MARGIN_MILLIS = 10;
@@ -69,6 +74,7 @@ export type PaymentRequest = {
   extraVotes: number;
   includeCertificate: boolean;
 };
+export type ReleaseOrder = { provenLock: ProvenLock; offset: bigint; amount: bigint; signature: Hex };
 export type Refund = { spend: Spend; refundId: bigint; amount: bigint };
 
 const credentialCodec = struct<Credential>({ merchant: keyCodec, terminalId: optional(varint), token: hashCodec });
@@ -125,7 +131,23 @@ const REFUND_PAYMENTS = defineSettlementMethod(
   struct({ credential: credentialCodec, spend: spendCodec, refundId: u64, amount: amountCodec }),
 );
 const GET_PAYMENT_STATUS = defineSettlementMethod(407, struct({ credential: credentialCodec, spend: spendCodec }));
-const COMPLETE_SPENDS = defineSettlementMethod(408, struct(paymentFields));
+const RELEASE_COINS = {
+  id: 409,
+  request: list(
+    struct<ReleaseOrder>({
+      provenLock: provenLockCodec,
+      offset: varint,
+      amount: amountCodec,
+      signature: signatureCodec,
+    }),
+  ),
+  response: list(enumeration(0, ["consumed", "held", "unavailable", "invalid", "lock_closed"])),
+};
+const FIND_PAYMENT = {
+  id: 441,
+  request: struct({ credential: credentialCodec, paymentId: paymentIdCodec }),
+  response: spendCodec,
+};
 
 /** Parses an API key. The error does not repeat the key, which is a secret. */
 export function parseCredential(apiKey: string): Credential {
@@ -158,6 +180,7 @@ function hasCode(outcome: PaymentOutcome, ...codes: RefusalCode[]): boolean {
 export class GatewayClient {
   readonly router: GatewayRouter;
   readonly #throttle = new TapThrottle();
+  readonly #failedReleaseGateways: Endpoint[] = [];
   #lastLatencyMillis = 0;
   #lastSpend: Spend | undefined;
 
@@ -276,12 +299,28 @@ export class GatewayClient {
     return this.#callUntilFinal(GET_PAYMENT_STATUS, { credential, spend }, deadline);
   }
 
-  /**
-   * Asks a gateway to certify and submit a spend that the ledger has voided. `locks` may be empty. The outcome is
-   * `voided` if the gateway has taken on the work.
-   */
-  completeSpend(payment: Payment, deadline: Deadline): Promise<SettlementOutcome> {
-    return this.#callUntilFinal(COMPLETE_SPENDS, { ...payment, spend: payment.signedSpend.spend }, deadline);
+  /** Returns `undefined` if the ledger has no payment of the merchant with this ID. */
+  async findPayment(credential: Credential, paymentId: PaymentId, deadline: Deadline): Promise<Spend | undefined> {
+    const askedGateways: Endpoint[] = [];
+    return retryUntil(`gateway method ${FIND_PAYMENT.id}`, deadline, () => {
+      const gateway = this.router.selectNextGateway({ committeeId: 0, owner: credential.merchant }, askedGateways);
+      askedGateways.push(gateway);
+      const timeoutMillis = Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS);
+      return this.transport.call(gateway, FIND_PAYMENT, { credential, paymentId }, timeoutMillis);
+    }).catch((error) => (error.code === "NOT_FOUND" ? undefined : Promise.reject(error)));
+  }
+
+  /** Makes one attempt, and returns no outcome if it fails. The next call then asks another gateway. */
+  async releaseCoins(orders: readonly ReleaseOrder[]) {
+    const gateway = this.router.selectNextGateway(
+      (orders[0] as ReleaseOrder).provenLock.lock.terms,
+      this.#failedReleaseGateways,
+    );
+    const outcomes = await this.transport
+      .call(gateway, RELEASE_COINS, orders, RELEASE_TIMEOUT_MILLIS)
+      .catch((error) => (error instanceof CallError ? undefined : Promise.reject(error)));
+    if (outcomes?.includes("unavailable") ?? true) this.#failedReleaseGateways.push(gateway);
+    return outcomes ?? [];
   }
 
   #recordOutcome(gateway: Endpoint, outcome: PaymentOutcome, latencyMillis: number, deadline: Deadline): void {

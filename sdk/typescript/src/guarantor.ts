@@ -1,19 +1,13 @@
-import { bool, count, empty, type Hex, list, optional, string, struct, varint } from "./codec.js";
+import { count, empty, type Hex, list, string, struct, varint } from "./codec.js";
 import { hashCodec } from "./crypto.js";
 import type { OperatorRecord } from "./ledger.js";
 import { computeKeyHash, type Network, type Partitioned, parseAddress } from "./network.js";
-import { type Input, inputCodec } from "./objects.js";
 import { Deadline, retryUntil } from "./retry.js";
 import { CallError, type Endpoint, type Method, type Transport } from "./transport.js";
 
-export const MAX_QUERY_RANGES = 32;
 export const MAX_QUERY_LOCKS = 1024;
 const TIMEOUT_MILLIS = 3_000;
 const ATTEMPT_TIMEOUT_MILLIS = 1_500;
-
-/** `spendId` names the only spend that can get the operator's vote for `[start, end)`. Without it none can. */
-export type RecordedRange = { start: bigint; end: bigint; spendId: Hex | undefined };
-export type RecordPage = { records: readonly RecordedRange[]; hasMore: boolean };
 
 const GET_ROUTING_TABLE = {
   id: 101,
@@ -31,19 +25,8 @@ const GET_OFFSETS = {
   response: list(varint),
   listLockIds: ({ items }: { items: readonly Hex[] }) => items,
 };
-const GET_RECORDS = {
-  id: 103,
-  request: struct({ partitionKey: varint, items: list(inputCodec, MAX_QUERY_RANGES) }),
-  response: list(
-    struct<RecordPage>({
-      records: list(struct<RecordedRange>({ start: varint, end: varint, spendId: optional(hashCodec) }), 1024),
-      hasMore: bool,
-    }),
-  ),
-  listLockIds: ({ items }: { items: readonly Input[] }) => [...new Set(items.map(({ lockId }) => lockId))],
-};
 
-/** Asks guarantors read-only questions. Their answers are not signed, and prove nothing. */
+/** Asks guarantors read-only questions. Any one of them may lie. */
 export class GuarantorClient {
   readonly #seedsByOperator: Map<Hex, readonly Endpoint[]>;
 
@@ -65,10 +48,6 @@ export class GuarantorClient {
 
   getOffsets(operator: Hex, subject: Partitioned, lockIds: readonly Hex[]): Promise<readonly bigint[]> {
     return this.#queryPrimary(operator, subject, GET_OFFSETS, lockIds);
-  }
-
-  getRecords(operator: Hex, subject: Partitioned, ranges: readonly Input[]): Promise<readonly RecordPage[]> {
-    return this.#queryPrimary(operator, subject, GET_RECORDS, ranges);
   }
 
   /** Each attempt takes the routing table from the next seed. Questions are rare, so the table is not cached. */

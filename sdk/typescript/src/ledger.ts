@@ -1,9 +1,11 @@
 import {
   bool,
   bytes,
+  count,
   empty,
   encode,
   enumeration,
+  fixedHex,
   type Hex,
   list,
   optional,
@@ -29,6 +31,8 @@ import {
   lockCodec,
   lockProofCodec,
   lockTermsCodec,
+  type Payee,
+  payeeCodec,
   type Spend,
   spendCodec,
 } from "./objects.js";
@@ -39,6 +43,8 @@ import { CallError, type Endpoint, getOnlyElement, type Method, type Transport }
 import { evidenceCodec } from "./votes.js";
 
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
+export const MAX_KNOWN_LOCKS = 4096;
+export const MAX_NEW_LOCKS = 64;
 const MAX_QUERY_SPENDS = 64;
 const FIRST_REFUSAL_ID = 32;
 const EFFECTS = [
@@ -80,7 +86,10 @@ export type Operation =
   | { kind: "transfer"; payee: Hex; amount: bigint }
   | { kind: "fund"; locks: readonly { terms: LockTerms; amount: bigint }[] }
   | { kind: "reclaim"; committeeId: number; lockId: Hex }
-  | { kind: "registerReversalKey"; key: Hex };
+  | { kind: "reverse"; spend: Spend }
+  | { kind: "registerReversalKey"; key: Hex }
+  | { kind: "collectReturns"; committeeId: number; lockId: Hex }
+  | { kind: "moveReturns"; committeeId: number; payee: Payee; amount: bigint };
 export type OperationBody = { signer: Hex; nonce: bigint; operation: Operation };
 export type SignedOperation = { body: OperationBody; signature: Hex };
 
@@ -104,7 +113,10 @@ const operationCodec = union<Operation>({
   transfer: [2, struct({ payee: keyCodec, amount: amountCodec })],
   fund: [3, struct({ locks: list(struct({ terms: lockTermsCodec, amount: amountCodec }), 1024) })],
   reclaim: [4, struct({ committeeId: committeeIdCodec, lockId: hashCodec })],
+  reverse: [5, struct({ spend: spendCodec })],
   registerReversalKey: [9, struct({ key: keyCodec })],
+  collectReturns: [18, struct({ committeeId: committeeIdCodec, lockId: hashCodec })],
+  moveReturns: [19, struct({ committeeId: committeeIdCodec, payee: payeeCodec, amount: amountCodec })],
 });
 const operationBodyCodec = prefixed(
   1,
@@ -210,6 +222,29 @@ const METHODS = {
     response: struct({ ...accountFields, reservedAmount: varint, nextReleaseHeight: varint, creditedHeight: varint }),
   },
   getSpendDetails: { id: 328, request: list(spendCodec), response: list(spendDetailsCodec) },
+  watchFunds: {
+    id: 346,
+    request: struct({
+      committeeId: committeeIdCodec,
+      owner: keyCodec,
+      knownLocks: list(
+        transform(
+          fixedHex(8),
+          (prefix) => prefix,
+          (lockId) => lockId.slice(0, 16),
+        ),
+        MAX_KNOWN_LOCKS,
+      ),
+      knownReturnedTotal: varint,
+      waitMillis: count,
+    }),
+    response: struct({
+      isCollecting: bool,
+      returnBalance: varint,
+      returnedTotal: varint,
+      newLocks: list(lockStatusCodec),
+    }),
+  },
   getRegistry: {
     id: 339,
     request: empty,
@@ -223,12 +258,9 @@ const METHODS = {
   },
 };
 
+export type Funds = ReturnType<typeof METHODS.watchFunds.response.read>;
 export type Registry = ReturnType<typeof METHODS.getRegistry.response.read>;
 export type OperatorRecord = Registry["operators"][number];
-
-export function isRefusal(outcome: LedgerOutcome): boolean {
-  return REFUSALS.some((refusal) => refusal === outcome);
-}
 
 export function sumIntervals(intervals: readonly Interval[]): bigint {
   return intervals.reduce((sum, { start, end }) => sum + end - start, 0n);
@@ -260,6 +292,9 @@ function validateKeys(operation: Operation): Operation {
         })),
       };
     case "reclaim":
+    case "reverse":
+    case "collectReturns":
+    case "moveReturns":
       return operation;
   }
 }
@@ -352,6 +387,11 @@ export class Ledger {
     return locks;
   }
 
+  /** Waits up to `waitMillis` for a provable lock that is not in `knownLocks`, or for another returned total. */
+  watchFunds(query: ReturnType<typeof METHODS.watchFunds.request.read>): Promise<Funds> {
+    return this.#call(this.#network.getOwnerPartition(query), METHODS.watchFunds, query, query.waitMillis);
+  }
+
   async getSpendStatus(spend: Spend) {
     return getOnlyElement(await this.#call(this.#network.getOwnerPartition(spend), METHODS.getSpendStatuses, [spend]));
   }
@@ -392,6 +432,10 @@ export class Ledger {
 
   #routeOperation({ signer, operation }: OperationBody): Endpoint {
     switch (operation.kind) {
+      case "reverse":
+        return this.#network.getOwnerPartition(operation.spend);
+      case "collectReturns":
+      case "moveReturns":
       case "reclaim":
         return this.#network.getOwnerPartition({ committeeId: operation.committeeId, owner: signer });
       case "registerReversalKey":
@@ -407,10 +451,15 @@ export class Ledger {
     }
   }
 
-  #call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>): Promise<R> {
+  #call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, waitMillis = 0): Promise<R> {
     const deadline = new Deadline(this.#timeoutMillis);
     return retryUntil(`ledger method ${method.id}`, deadline, () =>
-      this.#transport.call(endpoint, method, request, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS)),
+      this.#transport.call(
+        endpoint,
+        method,
+        request,
+        Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS) + waitMillis,
+      ),
     );
   }
 }

@@ -36,7 +36,7 @@ export {
   evidenceCodec,
 } from "./votes.js";
 export { Wallet } from "./wallet.js";
-export type { Balance } from "./wallet-balance.js";
+export type { Balance, Wait } from "./wallet-balance.js";
 export type { WalletOptions } from "./wallet-context.js";
 export { WalletError } from "./wallet-error.js";
 export type { HistoryEntry, HistoryQuery } from "./wallet-history.js";

@@ -189,6 +189,11 @@ export class Terminal {
     return this.#store.read(OUTCOME_PREFIX + nonce, tapRecordCodec);
   }
 
+  /** Returns the spend of a tap, or `undefined` while the ledger lacks it. Another terminal's needs the merchant's own key. */
+  findPayment(paymentId: PaymentId, timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<Spend | undefined> {
+    return this.#gateways.findPayment(this.#credential, paymentId, new Deadline(timeoutMillis));
+  }
+
   getPaymentStatus(spend: Spend, timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<SettlementOutcome> {
     return this.#gateways.getPaymentStatus(this.#credential, spend, new Deadline(timeoutMillis));
   }

@@ -1,4 +1,5 @@
 import type { Hex } from "./codec.js";
+import type { Interval } from "./ledger.js";
 import { type Input, type Spend, sumAmounts } from "./objects.js";
 import {
   getMaximum,
@@ -26,8 +27,17 @@ export type Balance = {
   reserved: bigint;
   /** What merchants owe on reversed payments that the wallet still tracks. It is not part of the funds. */
   owed: bigint;
-  /** Why overdue coins of `unsettled` and `awaitingReclaim` have not returned. */
+  /** Why overdue coins of `unsettled` have not returned. */
   waitingRanges: WaitingRange[];
+};
+
+/** Money that cannot pay yet. `expectedMillis` is the longest usual wait from now, if one is known. */
+export type Wait = { reason: "confirmation" | "settlement" | "fallback_time"; amount: bigint; expectedMillis?: number };
+
+const WAIT_DESCRIPTIONS = {
+  confirmation: "is on its way",
+  settlement: "returns if its payments fail",
+  fallback_time: "has expired and returns by itself",
 };
 
 /** A growing set of coins, which assigns each coin to the first range that contains it. It starts with the settled ones. */
@@ -35,9 +45,8 @@ export class CoinSet {
   /** For each lock, sorted and disjoint intervals. */
   readonly #intervalsByLock = new Map<Hex, { start: bigint; end: bigint }[]>();
 
-  constructor(state: WalletState, lockIds: Iterable<Hex> = state.locks.entries.keys()) {
-    for (const lockId of lockIds) {
-      const { settledRanges } = state.getProgress(lockId);
+  constructor(locks: readonly { lockId: Hex; settledRanges: readonly Interval[] }[]) {
+    for (const { lockId, settledRanges } of locks) {
       for (const { start, end } of settledRanges) this.add([{ lockId, offset: start, amount: end - start }]);
     }
   }
@@ -68,11 +77,15 @@ export class CoinSet {
   }
 }
 
+function createSettledSet(state: WalletState, lockIds = [...state.locks.entries.keys()]): CoinSet {
+  return new CoinSet(lockIds.map((lockId) => ({ lockId, ...state.getProgress(lockId) })));
+}
+
 /** Returns how many coins of `spend` are neither settled nor in a closed lock. */
 export function sumUnspentCoins(state: WalletState, spend: Spend): bigint {
   const inputs = listHeldInputs(state, spend);
   const lockIds = inputs.map(({ lockId }) => lockId);
-  return sumAmounts(new CoinSet(state, lockIds).add(inputs));
+  return sumAmounts(createSettledSet(state, lockIds).add(inputs));
 }
 
 /** A lock can pay while its fallback time is after `minFallbackTimeMillis`. */
@@ -90,7 +103,7 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
     owed,
     waitingRanges: [],
   };
-  const counted = new CoinSet(state);
+  const counted = createSettledSet(state);
   const countSpends = (recordState: "transfer" | "tap", ownField: "pending" | undefined) => {
     for (const record of state.payments.entries.values()) {
       const spend = getSpend(record);
@@ -104,7 +117,7 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
   for (const { range, reason } of waitingRanges.filter(({ range }) => state.locks.entries.has(range.lockId))) {
     const ranges = counted.add([range]);
     balance.waitingRanges.push(...ranges.map((part) => ({ range: part, reason })));
-    balance[reason === "conflict" ? "awaitingReclaim" : "unsettled"] += sumAmounts(ranges);
+    balance.unsettled += sumAmounts(ranges);
   }
   countSpends("tap", undefined);
   for (const [lockId, { lock, proof, nextOffset }] of state.locks.entries) {
@@ -120,23 +133,19 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
   return balance;
 }
 
+function describeWait({ reason, amount, expectedMillis }: Wait): string {
+  const minutes = Math.ceil((expectedMillis ?? 0) / 60_000);
+  const duration = minutes > 120 ? `${Math.ceil(minutes / 60)} h` : `${minutes} min`;
+  return `${amount} more ${WAIT_DESCRIPTIONS[reason]}${minutes > 0 ? ` within ${duration}` : ""}`;
+}
+
 /** Says why `amount` cannot be paid now, and what to do next. */
-export function describeShortage(
-  { spendable, pending, account, unsettled, awaitingReclaim }: Balance,
-  amount: bigint,
-): string {
+export function describeShortage({ spendable, account }: Balance, waits: readonly Wait[], amount: bigint): string {
   if (spendable >= amount) {
     return `the balance of ${spendable} is in too many parts to pay ${amount} at once; synchronize the wallet, which merges them`;
   }
-  const remedies: [bigint, string][] = [
-    [pending, "more is on its way, so try again when it has arrived"],
-    [account, "is in the account, so fund the wallet from it"],
-    [unsettled, "returns if its payments fail"],
-    [awaitingReclaim, "returns at its fallback time"],
-  ];
-  const hints = remedies.flatMap(([otherAmount, text]) => (otherAmount > 0n ? `${otherAmount} ${text}` : []));
-  const needsTopUp = spendable + pending + account < amount;
-  return [`the wallet can pay ${spendable} of ${amount}`, ...hints, ...(needsTopUp ? ["add money first"] : [])].join(
-    "; ",
-  );
+  let advice = spendable + account >= amount ? `fund it from the ${account} in its account` : "add money first";
+  if (spendable + sumAmounts(waits.filter(({ reason }) => reason !== "settlement")) >= amount)
+    advice = "try again then";
+  return [`the wallet can pay ${spendable} of ${amount}`, ...waits.map(describeWait), advice].join("; ");
 }

@@ -10,7 +10,7 @@ type Reading = { ledgerTimeMillis: bigint; wallMillis: bigint };
 
 const readingCodec = prefixed(1, struct<Reading>({ ledgerTimeMillis: varint, wallMillis: varint }));
 
-/** Returns how long a terminal and its gateway have to settle a payment before the wallet spends its coins. */
+/** Returns how long the wallet follows a tap, since its terminal may reverse it after it has settled. */
 export function computeRecoveryDelayMillis({ confirmationDepth, batchIntervalMillis }: Network): bigint {
   const marginMillis = (confirmationDepth + 1n) * batchIntervalMillis;
   if (marginMillis > MIN_RECOVERY_DELAY_MILLIS) return marginMillis;

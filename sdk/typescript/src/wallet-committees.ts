@@ -1,18 +1,16 @@
-import { type Hex, VARINT_LIMIT } from "./codec.js";
-import { type GuarantorClient, MAX_QUERY_LOCKS, MAX_QUERY_RANGES } from "./guarantor.js";
+import type { Hex } from "./codec.js";
+import { type GuarantorClient, MAX_QUERY_LOCKS } from "./guarantor.js";
 import { type Registry, splitIntoChunks } from "./ledger.js";
-import { computeKeyHash, type Partitioned } from "./network.js";
-import type { Committee, Input } from "./objects.js";
+import { computeKeyHash } from "./network.js";
+import type { Committee } from "./objects.js";
 import { CallError } from "./transport.js";
 import { verifyEvidence } from "./verifier.js";
-import type { Answer, Probe } from "./wallet-probe.js";
 import type { CommitteePenalty } from "./wallet-state.js";
 
 /** How long the other members may take once k have answered. */
 const GRACE_PERIOD_MILLIS = 1_000;
 /** Exceeds any number of convictions. */
 const RETIRED_PENALTY = 1_000;
-const SILENT: Answer = { records: [], knownEnd: 0n };
 
 /** The committees of one registry: which are fit to guard funds, and what their unconvicted members answer. */
 export class Committees {
@@ -107,28 +105,6 @@ export class Committees {
       });
     };
     return (await Promise.all(splitIntoChunks(lockIds, MAX_QUERY_LOCKS).map(fetchChunk))).flat();
-  }
-
-  /** Returns one probe for each of `ranges`. */
-  async probeRanges(committee: Committee, owner: Hex, ranges: readonly Input[]): Promise<Probe[]> {
-    const probeChunk = async (chunk: readonly Input[]) => {
-      const results = await this.#askMembers(committee, GRACE_PERIOD_MILLIS, (operator) =>
-        this.#askRecords(operator, { committeeId: committee.id, owner }, chunk),
-      );
-      return chunk.map((range, index) => ({
-        committee,
-        range,
-        answers: results.map((answers) => answers?.[index] ?? SILENT),
-      }));
-    };
-    return (await Promise.all(splitIntoChunks(ranges, MAX_QUERY_RANGES).map(probeChunk))).flat();
-  }
-
-  async #askRecords(operator: Hex, subject: Partitioned, ranges: readonly Input[]): Promise<Answer[]> {
-    return (await this.guarantors.getRecords(operator, subject, ranges)).map(({ records, hasMore }) => ({
-      records,
-      knownEnd: hasMore ? (records.at(-1)?.end ?? 0n) : VARINT_LIMIT,
-    }));
   }
 
   async #checkQuorum(committee: Committee, owner: Hex): Promise<boolean> {

@@ -15,15 +15,19 @@ import type { Network } from "./network.js";
 import type { Committee, LockTerms } from "./objects.js";
 import type { Signer } from "./signer.js";
 import { TaskQueues } from "./task-queues.js";
-import { type Balance, computeBalance } from "./wallet-balance.js";
+import { ArrivalReader } from "./wallet-arrivals.js";
+import { type Balance, computeBalance, type Wait } from "./wallet-balance.js";
 import { Committees } from "./wallet-committees.js";
 import { WalletError } from "./wallet-error.js";
-import type { WalletState } from "./wallet-state.js";
+import { listSpendableRanges, sumRanges } from "./wallet-selection.js";
+import { getMaximum, type WalletState } from "./wallet-state.js";
 
 export type WalletOptions = LedgerOptions &
   GatewayOptions & {
     /** A key that the application keeps, for `create` and every later `open`. By default the wallet stores its own. */
     signer?: Signer;
+    /** How long a terminal has to submit a payment before the wallet takes its coins back. Default: 7,000. */
+    releaseDelayMillis?: number;
   };
 
 /** The key, state and clients that the parts of one wallet share. */
@@ -31,12 +35,15 @@ export class WalletContext {
   readonly owner: Hex;
   readonly ledger: Ledger;
   readonly gateways: GatewayClient;
+  readonly arrivals: ArrivalReader;
   readonly queues = new TaskQueues();
   /** Whether calls pass through a wallet API, whose word the wallet does not take. */
   readonly isRelayed: boolean;
   /** The committees of the registry that was read last. */
   knownCommittees: readonly Committee[];
   readonly #guarantors: GuarantorClient;
+  readonly #releaseDelayMillis: number;
+  readonly #openedMillis = performance.now();
 
   constructor(
     readonly network: Network,
@@ -49,6 +56,10 @@ export class WalletContext {
     this.owner = signer.publicKey;
     this.ledger = new Ledger(network, { ...options, transport, readerKey: signer });
     this.gateways = new GatewayClient(network, transport, options);
+    this.arrivals = new ArrivalReader(network, this.ledger, state, this.owner);
+    this.#releaseDelayMillis = options.releaseDelayMillis ?? 7_000;
+    if (!(this.#releaseDelayMillis > 0))
+      throw new RangeError(`releaseDelayMillis must be positive, got ${options.releaseDelayMillis}`);
     this.isRelayed = transport instanceof HttpsTransport;
     this.knownCommittees = network.committees;
     this.#guarantors = new GuarantorClient(
@@ -69,6 +80,36 @@ export class WalletContext {
 
   getBalance(): Balance {
     return computeBalance(this.state, this.computeMinFallbackTime());
+  }
+
+  listWaits(): Wait[] {
+    const { batchIntervalMillis, confirmationDepth } = this.network;
+    const { pending, unsettled, awaitingReclaim } = this.getBalance();
+    const confirmationMillis = Number((confirmationDepth + 1n) * batchIntervalMillis);
+    const timeMillis = this.state.clock.estimateTimeMillis();
+    const reclaimTimeMillis = [...this.state.locks.entries.values()]
+      .map(({ lock }) => lock.terms.fallbackTimeMillis)
+      .filter((fallbackTimeMillis) => fallbackTimeMillis <= this.computeMinFallbackTime())
+      .reduce(getMaximum, timeMillis);
+    const reclaimMillis = Number(reclaimTimeMillis - timeMillis + 2n * batchIntervalMillis);
+    const waits: Wait[] = [
+      { reason: "confirmation", amount: pending, expectedMillis: confirmationMillis },
+      { reason: "settlement", amount: unsettled },
+      { reason: "fallback_time", amount: awaitingReclaim, expectedMillis: reclaimMillis + confirmationMillis },
+    ];
+    return waits.filter(({ amount }) => amount > 0n);
+  }
+
+  sumSpendableIn(committeeId: number): bigint {
+    const ranges = listSpendableRanges(this.state.locks.entries, this.computeMinFallbackTime());
+    return sumRanges(ranges.filter(({ provenLock }) => provenLock.lock.terms.committeeId === committeeId));
+  }
+
+  /** Ledger time, which advances in batches, also ends the delay of what an earlier process has signed. */
+  isOverdue(timerKey: string, startLedgerMillis: bigint): boolean {
+    const monotonicMillis = performance.now() - (this.state.releaseTimers.get(timerKey) ?? this.#openedMillis);
+    const ledgerMillis = Number(this.state.clock.timeMillis - startLedgerMillis - this.network.batchIntervalMillis);
+    return Math.max(monotonicMillis, ledgerMillis) >= this.#releaseDelayMillis;
   }
 
   async signOperation(operation: Operation): Promise<SignedOperation> {

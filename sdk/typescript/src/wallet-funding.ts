@@ -1,8 +1,10 @@
 import { encode, type Hex } from "./codec.js";
-import type { LedgerOutcome, SignedOperation } from "./ledger.js";
+import type { LedgerOutcome, LockStatus, SignedOperation } from "./ledger.js";
 import { amountCodec, computeLockId } from "./objects.js";
+import type { Change } from "./store.js";
 import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
+import { isDueForRenewal } from "./wallet-renewal.js";
 import {
   computeFundedLock,
   createRequestKey,
@@ -10,13 +12,14 @@ import {
   markAnswered,
   type RequestOptions,
 } from "./wallet-requests.js";
-import { getMaximum } from "./wallet-state.js";
+import { getMaximum, getMinimum } from "./wallet-state.js";
 
 /** Moves money between a wallet's ledger account and its locks. Each method must run as a ledger task. */
 export class LockFunder {
   constructor(readonly context: WalletContext) {}
 
-  async fundLock(amount: bigint, options: RequestOptions): Promise<Hex> {
+  /** `listOtherChanges` returns changes that are stored together with the signed funding. */
+  async fundLock(amount: bigint, options: RequestOptions, listOtherChanges = (): Change[] => []): Promise<Hex> {
     encode(amountCodec, amount);
     const explicitKey = createRequestKey(options);
     const requestKey = explicitKey ?? `amount=${amount}`;
@@ -41,6 +44,7 @@ export class LockFunder {
         fundings.set(id, funding),
         locks.set(id, { lock: computeFundedLock(networkId, funding), proof: undefined, nextOffset: 0n }),
         requests.set(requestKey, { transfer: undefined, funding, answeredAtMillis: undefined }),
+        ...listOtherChanges(),
         ...state.history.addEntry({ id, kind: "top_up", amount }),
       ]);
     }
@@ -60,6 +64,28 @@ export class LockFunder {
   async submitPending(): Promise<void> {
     for (const [lockId, funding] of [...this.context.state.fundings.entries])
       await this.#submitFunding(lockId, funding);
+  }
+
+  /** Queues the reclaim of each lock that nears its end, and funds a new lock with what such a reclaim has returned. */
+  async recycleLocks(statuses: readonly LockStatus[]): Promise<void> {
+    const { context } = this;
+    const { network, state } = context;
+    for (const { lock, spentAmount, state: lockState } of statuses) {
+      const lockId = computeLockId(network.networkId, lock);
+      const isDue = lockState === "open" && isDueForRenewal(context, lock.terms);
+      if (isDue || (state.relocks.entries.has(lockId) && lockState !== "reclaimed")) {
+        await state.write(state.relocks.update(lockId, { ...lock.terms, amount: lock.amount - spentAmount }));
+      }
+      if (isDue) await this.queueReclaims([lockId]);
+    }
+    for (const [lockId, { amount, fallbackTimeMillis }] of [...state.relocks.entries]) {
+      const isCredited =
+        state.clock.timeMillis >= fallbackTimeMillis + (network.confirmationDepth + 3n) * network.batchIntervalMillis;
+      const availableAmount = getMinimum(amount, context.getBalance().account);
+      if (state.locks.entries.has(lockId) || (availableAmount < amount && !isCredited)) continue;
+      if (availableAmount > 0n) await this.fundLock(availableAmount, {}, () => [state.relocks.delete(lockId)]);
+      await state.write([state.relocks.delete(lockId)]);
+    }
   }
 
   /** Returns those of `lockIds` whose reclaim this call has queued. */

@@ -10,7 +10,7 @@ const STATUSES = ["pending", "completed", "failed"] as const;
 export type HistoryEntry = {
   /** Counts up from 1. */
   index: number;
-  /** The spend ID of a payment or transfer, and otherwise the lock ID. */
+  /** The spend ID of a payment or transfer, the lock ID of a top-up, or a hash for all refunds of one payment. */
   id: Hex;
   kind: (typeof KINDS)[number];
   /** A `failed` entry costs nothing: its money has returned or is returning. */
@@ -65,8 +65,10 @@ export class History {
     return this.table.entries.get(id);
   }
 
+  /** An entry that exists only takes the new amount. */
   addEntry(entry: Pick<HistoryEntry, "id" | "kind" | "amount"> & Partial<HistoryEntry>): Change[] {
-    if (this.table.entries.has(entry.id)) return [];
+    const existing = this.findEntry(entry.id);
+    if (existing !== undefined) return this.table.update(entry.id, { ...existing, amount: entry.amount });
     const index = (this.findEntry(this.#ids.at(-1) ?? "")?.index ?? 0) + 1;
     const defaults = {
       index,

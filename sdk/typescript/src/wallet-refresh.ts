@@ -1,5 +1,13 @@
 import type { Hex } from "./codec.js";
-import { type Ledger, type LedgerOutcome, type LockStatus, type SpendDetails, sumIntervals } from "./ledger.js";
+import { computeHash } from "./crypto.js";
+import {
+  type Funds,
+  type Ledger,
+  type LedgerOutcome,
+  type LockStatus,
+  type SpendDetails,
+  sumIntervals,
+} from "./ledger.js";
 import type { Network } from "./network.js";
 import { computeLockId, computeSpendId, type Spend, sumAmounts } from "./objects.js";
 import type { Change } from "./store.js";
@@ -7,15 +15,24 @@ import { verifyLockProof } from "./verifier.js";
 import { sumUnspentCoins } from "./wallet-balance.js";
 import { computeRecoveryDelayMillis } from "./wallet-clock.js";
 import type { Committees } from "./wallet-committees.js";
+import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
 import { getMaximum, getMinimum, getSpend, listHeldInputs, paysOwner, type WalletState } from "./wallet-state.js";
 
 const RETENTION_MILLIS = 24n * 3_600_000n;
+const MAX_REFUND_LOOKUPS = 64;
 const PAYING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "claimed"];
 const CONSUMING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "returned"];
 
-/** Returns whether a terminal and its gateway have had time to settle what was signed at `signedAtMillis`. */
-export function isOverdue(network: Network, { clock }: WalletState, signedAtMillis: bigint): boolean {
+/** `voidedKeys` names the payment records that the ledger has reversed. */
+export type Reading = {
+  creditedHeight: bigint;
+  statuses: LockStatus[];
+  fundsByCommittee: Map<number, Funds>;
+  voidedKeys: Set<string>;
+};
+
+function isPastRecoveryDelay(network: Network, { clock }: WalletState, signedAtMillis: bigint): boolean {
   return clock.timeMillis - signedAtMillis >= computeRecoveryDelayMillis(network);
 }
 
@@ -28,32 +45,47 @@ export class Refresh {
   /** Locks in which another device may have signed coins above the wallet's offset. */
   readonly #suspectLockIds = new Set<Hex>();
 
+  readonly network: Network;
+  readonly ledger: Ledger;
+  readonly state: WalletState;
+  readonly owner: Hex;
+
   constructor(
-    readonly network: Network,
-    readonly ledger: Ledger,
+    readonly context: WalletContext,
     readonly committees: Committees,
-    readonly state: WalletState,
-    readonly owner: Hex,
-  ) {}
+  ) {
+    ({ network: this.network, ledger: this.ledger, state: this.state, owner: this.owner } = context);
+  }
 
   /**
    * The time is read first, so that the locks are at least as new. The spends are read last, and show which coins left the
    * locks for a credit that the account did not include. All answers are applied in one turn, so no balance counts a coin
-   * twice. Returns the statuses of the locks.
+   * twice.
    */
-  async run(): Promise<LockStatus[]> {
+  async run(): Promise<Reading> {
     const { state, ledger } = this;
     await state.write([state.clock.setTime(await ledger.getTimeMillis()), ...this.#correctFutureTimes()]);
     const account = await ledger.getAccountDetails(this.owner);
+    const fundsByCommittee = new Map(
+      await Promise.all(
+        this.committees.registry.committees.map(
+          async ({ id }) => [id, await this.context.arrivals.readFunds(id)] as const,
+        ),
+      ),
+    );
+    const returnedAmount = [...fundsByCommittee.values()].reduce((sum, funds) => sum + funds.returnBalance, 0n);
     const statuses = await this.#fetchLocks();
     const records = [...state.payments.entries].filter(([, record]) => record.state !== "resolved");
     const details = await ledger.getSpendDetails(records.map(([, record]) => getSpend(record)));
     const spends = records.map(([key, record], index) => {
       const spendDetails = details[index] as SpendDetails;
-      const amount = computeIncomingAmount(getSpend(record), spendDetails, account.creditedHeight);
+      const isCollecting = fundsByCommittee.get(getSpend(record).committeeId)?.isCollecting ?? false;
+      const amount = computeIncomingAmount(getSpend(record), spendDetails, account.creditedHeight, isCollecting);
       return { key, spend: getSpend(record), details: spendDetails, amount, owed: getOwedAmount(spendDetails) };
     });
 
+    const mayHaveRefund =
+      returnedAmount > 0n || account.balance - account.reservedAmount > state.getSummary().available;
     const changes = [
       ...spends.flatMap(({ spend, details }) => this.#addOwnNewLock(spend, details)),
       ...statuses.flatMap((status) => [...this.#recordArrival(status), ...this.#mergeLock(status)]),
@@ -62,17 +94,50 @@ export class Refresh {
       ...spends.flatMap(({ spend, details }) => this.#recordOutcome(spend, details)),
       ...spends.flatMap(({ key, details, amount, owed }) => this.#updateRecord(key, details, amount + owed > 0n)),
       ...this.#deleteOldRecords(),
+      ...this.#deleteReleases(
+        account.creditedHeight,
+        spends.flatMap(({ spend, details }) => (details.certificate ? spend.inputs : [])),
+      ),
       ...state.updateSummary({
         available: account.balance - account.reservedAmount,
         reserved: account.reservedAmount,
-        incoming: sumAmounts(spends),
+        incoming: sumAmounts(spends) + returnedAmount + sumAmounts([...state.releases.entries.values()]),
         owed: spends.reduce((sum, { owed }) => sum + owed, 0n),
       }),
     ];
     await state.write(changes);
     await this.#resynchronizeOffsets(statuses);
     await state.write([...state.locks.entries].flatMap(([id, { nextOffset }]) => this.#observeOffset(id, nextOffset)));
-    return statuses;
+    if (mayHaveRefund) await this.#recordRefunds();
+    for (const key of state.releaseTimers.keys()) {
+      if (!state.payments.entries.has(key) && !state.locks.entries.has(key)) state.releaseTimers.delete(key);
+    }
+    return {
+      creditedHeight: account.creditedHeight,
+      statuses,
+      fundsByCommittee,
+      voidedKeys: new Set(spends.flatMap(({ key, details }) => (details.reversal ? key : []))),
+    };
+  }
+
+  /** Adds the refunds and late reversals of the newest taps to the history. */
+  async #recordRefunds(): Promise<void> {
+    const { networkId } = this.network;
+    const { history, payments } = this.state;
+    const spends = [...payments.entries.values()]
+      .sort((a, b) => Number(b.signedAtMillis - a.signedAtMillis))
+      .slice(0, MAX_REFUND_LOOKUPS)
+      .map(getSpend);
+    const changes = (await this.ledger.getSpendDetails(spends)).flatMap(
+      ({ reversal, refundedAmount: amount }, index) => {
+        const spendId = computeSpendId(networkId, spends[index] as Spend);
+        if (reversal !== undefined) return history.setStatus(spendId, "failed");
+        const id = computeHash(networkId, "wallet/refund", spendId);
+        const counterparty = history.findEntry(spendId)?.counterparty;
+        return amount === 0n ? [] : history.addEntry({ id, kind: "refund", status: "completed", amount, counterparty });
+      },
+    );
+    await this.state.write(changes);
   }
 
   /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
@@ -84,10 +149,15 @@ export class Refresh {
       const status = listedIds.has(lockId) ? undefined : await this.ledger.getLock(lock.terms, lockId);
       if (status !== undefined) statuses.push(status);
     }
-    for (const { lock, proof } of statuses) {
-      const lockId = computeLockId(this.network.networkId, lock);
-      const isNew = this.state.locks.entries.get(lockId)?.proof === undefined;
-      if (isNew && proof !== undefined && !verifyLockProof(this.network, lockId, proof)) {
+    const signedProofs = new Map(this.context.arrivals.proofs);
+    this.context.arrivals.proofs.clear();
+    for (const status of statuses) {
+      const lockId = computeLockId(this.network.networkId, status.lock);
+      const [signedProof, heldProof] = [signedProofs.get(lockId), this.state.locks.entries.get(lockId)?.proof];
+      if (signedProof !== undefined) this.context.arrivals.proofs.set(lockId, signedProof);
+      status.proof = signedProof ?? heldProof ?? status.proof;
+      if (status.proof && status.proof !== heldProof && !verifyLockProof(this.network, lockId, status.proof)) {
+        this.context.arrivals.proofs.delete(lockId);
         throw new WalletError("lock_mismatch", `the ledger sent an invalid proof of lockId=${lockId}`);
       }
     }
@@ -126,7 +196,12 @@ export class Refresh {
     const { locks, progress, restoredLocks } = this.state;
     const lockId = computeLockId(this.network.networkId, lock);
     if (lockState === "fully_spent" || lockState === "reclaimed")
-      return [locks.delete(lockId), progress.delete(lockId), restoredLocks.delete(lockId)];
+      return [
+        locks.delete(lockId),
+        progress.delete(lockId),
+        restoredLocks.delete(lockId),
+        ...(lockState === "fully_spent" ? [this.state.relocks.delete(lockId)] : []),
+      ];
     const record = locks.entries.get(lockId);
     const knownOffset = record?.nextOffset ?? 0n;
     if (knownOffset < spentEnd) this.#suspectLockIds.add(lockId);
@@ -134,7 +209,7 @@ export class Refresh {
     return [
       ...locks.update(lockId, {
         lock,
-        proof: restoredLocks.entries.has(lockId) ? undefined : (record?.proof ?? proof),
+        proof: restoredLocks.entries.has(lockId) ? undefined : proof,
         nextOffset: getMaximum(knownOffset, spentEnd),
       }),
       ...progress.update(lockId, { ...this.state.getProgress(lockId), settledRanges: spentRanges, hiddenAmount }),
@@ -161,11 +236,14 @@ export class Refresh {
     const record = payments.entries.get(key);
     if (record === undefined) return [];
     const spend = getSpend(record);
-    const isLate = isOverdue(this.network, this.state, record.signedAtMillis);
+    const isLate = isPastRecoveryDelay(this.network, this.state, record.signedAtMillis);
     const unspentAmount = certificate === undefined ? sumUnspentCoins(this.state, spend) : 0n;
     const isConsumed = unspentAmount < sumAmounts(spend.inputs);
     const isTap = spend.payee.kind === "account" && record.state === "tap";
-    const hasFailed = isConsumed || reversal !== undefined || (record.state === "tap" && (isLate || !isTap));
+    const hasFailed =
+      isConsumed ||
+      reversal !== undefined ||
+      (record.state === "tap" && (this.context.isOverdue(key, record.signedAtMillis) || !isTap));
     if (hasFailed && !CONSUMING_OUTCOMES.includes(certificate?.outcome)) {
       for (const { lockId } of listHeldInputs(this.state, spend)) this.#suspectLockIds.add(lockId);
     }
@@ -191,6 +269,15 @@ export class Refresh {
         .filter(([, { observedAtMillis }]) => observedAtMillis > maxTimeMillis)
         .map(([lockId, record]) => progress.set(lockId, { ...record, observedAtMillis: timeMillis })),
     ];
+  }
+
+  /** Forgets the releases that the account may include, and those whose coins a certificate has consumed instead. */
+  #deleteReleases(creditedHeight: bigint, certifiedInputs: Spend["inputs"]): Change[] {
+    const { releases } = this.state;
+    const certifiedKeys = new Set(certifiedInputs.map(({ lockId, offset }) => `${lockId}/${offset}`));
+    return [...releases.entries].flatMap(([key, { height }]) =>
+      height <= creditedHeight || certifiedKeys.has(key) ? releases.delete(key) : [],
+    );
   }
 
   #deleteOldRecords(): Change[] {
@@ -229,7 +316,8 @@ export class Refresh {
 
   #observeOffset(lockId: Hex, nextOffset: bigint): Change[] {
     const progress = this.state.getProgress(lockId);
-    if (!isOverdue(this.network, this.state, progress.observedAtMillis)) return [];
+    if (!this.context.isOverdue(lockId, progress.observedAtMillis)) return [];
+    if (nextOffset > progress.observedOffset) this.state.releaseTimers.set(lockId, performance.now());
     const observation = { observedOffset: nextOffset, observedAtMillis: this.state.clock.timeMillis };
     return this.state.progress.update(lockId, {
       ...progress,
@@ -244,9 +332,15 @@ function getOwedAmount({ reservedUntilHeight, refundOwed }: SpendDetails): bigin
   return reservedUntilHeight > 0n ? refundOwed : 0n;
 }
 
-function computeIncomingAmount(spend: Spend, details: SpendDetails, creditedHeight: bigint): bigint {
+function computeIncomingAmount(
+  spend: Spend,
+  details: SpendDetails,
+  creditedHeight: bigint,
+  isCollecting: boolean,
+): bigint {
   const { certificate, refundInTransit, returnedAmount, lockPaidAmount } = details;
   if (certificate === undefined || certificate.height <= creditedHeight) return refundInTransit;
   const paysAccount = paysOwner(spend) && (spend.payee.kind === "account" || certificate.outcome !== "settled");
-  return refundInTransit + returnedAmount + (paysAccount ? lockPaidAmount : 0n);
+  const isInReturnBalance = isCollecting && certificate.outcome === "returned";
+  return refundInTransit + (isInReturnBalance ? 0n : returnedAmount) + (paysAccount ? lockPaidAmount : 0n);
 }

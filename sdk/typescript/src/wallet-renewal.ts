@@ -1,7 +1,9 @@
 import type { Committee, LockTerms } from "./objects.js";
+import { sumUnspentCoins } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
 import { listMovingRanges, listSpendableRanges, planSpends, type Selection, sumRanges } from "./wallet-selection.js";
+import { getSpend, paysOwner } from "./wallet-state.js";
 import type { TransferSender } from "./wallet-transfers.js";
 
 /** Returns whether a lock is in the last quarter of its spendable life, or past it. */
@@ -12,24 +14,26 @@ export function isDueForRenewal(context: WalletContext, { fallbackTimeMillis }: 
 
 /**
  * Moves coins into a new lock if their lock is due for renewal, if their committee is closed or compromised, or if they
- * are in too many locks for one spend. Moving coins cannot pay, so a step leaves at most half of the funds pending.
+ * are in too many locks or committees for one spend. Moving coins cannot pay, so at most half of the funds move at once.
  */
 export async function renewLocks(transfers: TransferSender, committees: Committees): Promise<void> {
   const { context } = transfers;
   const { owner, state } = context;
   const listRanges = () => listSpendableRanges(state.locks.entries, context.computeMinFallbackTime());
   const planMoves = (target: Committee) => {
+    const ownSpends = [...state.payments.entries.values()].map(getSpend).filter(paysOwner);
+    const movingAmount = ownSpends.reduce((sum, spend) => sum + sumUnspentCoins(state, spend), 0n);
+    const holdsTarget = context.sumSpendableIn(target.id) > 0n;
     const shouldMove = (terms: LockTerms) => {
-      const source = committees.getCommittee(terms.committeeId);
-      return committees.shouldMove(source, target, owner, isDueForRenewal(context, terms));
+      const isRequested = isDueForRenewal(context, terms) || (holdsTarget && terms.committeeId !== target.id);
+      return committees.shouldMove(committees.getCommittee(terms.committeeId), target, owner, isRequested);
     };
-    const maxAmount = (sumRanges(listRanges()) - context.getBalance().pending + 1n) / 2n;
-    return planSpends(listMovingRanges(listRanges(), shouldMove), maxAmount);
+    return planSpends(listMovingRanges(listRanges(), shouldMove), (sumRanges(listRanges()) - movingAmount + 1n) / 2n);
   };
   const target = await committees.findCommittee(
     owner,
     (committee) => planMoves(committee).length === 0,
-    ({ id }) => sumRanges(listRanges().filter(({ provenLock }) => provenLock.lock.terms.committeeId === id)),
+    ({ id }) => context.sumSpendableIn(id),
   );
   if (target === undefined || planMoves(target).length === 0) return;
   const terms = await context.createTerms(owner, target);

@@ -3,8 +3,10 @@ import { splitIntoChunks } from "./ledger.js";
 import { type Input, type LockTerms, MAX_INPUT_COUNT, type ProvenLock, sumAmounts } from "./objects.js";
 import { type CommitteePenalty, getMinimum, type LockRecord } from "./wallet-state.js";
 
-/** The largest locks, which a merge leaves alone. One spend can take them, the merged lock and one more. */
-const UNMERGED_LOCK_COUNT = MAX_INPUT_COUNT - 2;
+/** The largest locks, which a merge leaves alone. */
+const UNMERGED_LOCK_COUNT = 2;
+/** Two more locks may arrive during a merge before one spend can no longer take all. */
+const MAX_LOCK_COUNT = MAX_INPUT_COUNT - 2;
 
 export type Selection = { input: Input; provenLock: ProvenLock };
 
@@ -79,6 +81,6 @@ export function listMovingRanges(ranges: readonly Selection[], shouldMove: (term
   const staying = ranges
     .filter(({ provenLock }) => !shouldMove(provenLock.lock.terms))
     .sort((a, b) => Number(b.input.amount - a.input.amount));
-  if (staying.length > MAX_INPUT_COUNT) staying.length = UNMERGED_LOCK_COUNT;
+  if (staying.length > MAX_LOCK_COUNT) staying.length = UNMERGED_LOCK_COUNT;
   return ranges.filter((range) => !staying.includes(range));
 }

@@ -35,7 +35,10 @@ export class SpendSigner {
     );
     return this.#runExclusively(async () => {
       const record = state.payments.entries.get(recordKey);
-      if (record !== undefined) return record.payment;
+      if (record !== undefined) {
+        state.releaseTimers.set(recordKey, performance.now());
+        return record.payment;
+      }
       const digest = computeInvoiceDigest(network.networkId, owner, payee, paymentId);
       if (this.invoices.has(digest)) {
         throw new WalletError("payment_id_reused", "this invoice is already paid; ask for a new one to pay again");
@@ -69,7 +72,7 @@ export class SpendSigner {
       const selections = selectInputs(ranges, amount, context.state.getSummary().committeePenalties);
       if (selections !== undefined) return selections;
     }
-    throw new WalletError("insufficient_funds", describeShortage(context.getBalance(), amount));
+    throw new WalletError("insufficient_funds", describeShortage(context.getBalance(), context.listWaits(), amount));
   }
 
   /** Waits for the disk after `task` has left the queue, so that concurrent calls share a commit. */

@@ -33,7 +33,8 @@ import { LedgerClock } from "./wallet-clock.js";
 import { History } from "./wallet-history.js";
 
 const SUMMARY_KEY = "account";
-const WAITING_REASONS = ["no_quorum", "held_by_operators", "completing_reversal", "conflict"] as const;
+/** Version 0.2.0 stored two more reasons. */
+const WAITING_REASONS = ["no_quorum", "held_by_operators", "held_by_operators", "held_by_operators"] as const;
 
 /** Every coin below `nextOffset` may be signed already. */
 export type LockRecord = { lock: Lock; proof: LockProof | undefined; nextOffset: bigint };
@@ -65,7 +66,7 @@ export type RequestRecord = {
 };
 /** Signed coins that did not settle in time, and that the last synchronization could not recover. */
 export type WaitingRange = { range: Input; reason: (typeof WAITING_REASONS)[number] };
-/** `incoming` is what the ledger has decided to credit to the account, and `available` does not include yet. */
+/** `incoming` is the return balances, and the decided credits to the account that `available` does not include yet. */
 type Summary = {
   available: bigint;
   reserved: bigint;
@@ -110,6 +111,9 @@ const summaryCodec = struct<Summary>({
 });
 
 export class WalletState {
+  /** By record key or lock ID, the monotonic time at which this process started the release delay. */
+  readonly releaseTimers = new Map<string, number>();
+
   private constructor(
     readonly store: Store,
     /** By lock ID. */
@@ -125,6 +129,10 @@ export class WalletState {
     readonly restoredLocks: Table<boolean>,
     /** Has one entry once the wallet has listed its locks. */
     readonly scans: Table<boolean>,
+    /** By lock ID, what the wallet locks again after a reclaim that it has queued by itself. */
+    readonly relocks: Table<{ amount: bigint; fallbackTimeMillis: bigint }>,
+    /** By range, released coins on their way to the account, and the first batch that can credit them. */
+    readonly releases: Table<{ amount: bigint; height: bigint }>,
     readonly history: History,
     readonly clock: LedgerClock,
     private readonly summaries: Table<Summary>,
@@ -140,6 +148,8 @@ export class WalletState {
       await Table.load(store, "request/", prefixed(1, requestRecordCodec)),
       await Table.load(store, "restored/", bool),
       await Table.load(store, "scan/", bool),
+      await Table.load(store, "relock/", prefixed(1, struct({ amount: varint, fallbackTimeMillis: varint }))),
+      await Table.load(store, "release/", prefixed(1, struct({ amount: varint, height: varint }))),
       await History.load(store),
       await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),
@@ -173,6 +183,7 @@ export class WalletState {
   /** Moves each lock past the payment's range. The payment may be released once the changes are durable. */
   trackPayment(recordKey: string, payment: Payment, state: "tap" | "transfer"): Change[] {
     const { locks, payments } = this;
+    this.releaseTimers.set(recordKey, performance.now());
     const offsetChanges = payment.signedSpend.spend.inputs.flatMap(({ lockId, offset, amount }) => {
       const record = locks.entries.get(lockId);
       const nextOffset = offset + amount;
@@ -184,12 +195,10 @@ export class WalletState {
     ];
   }
 
-  /** Stops submitting a transfer. A recovery spend is forgotten, because the next probe derives it again. */
+  /** Stops submitting a transfer. */
   abandonTransfer(key: string): Change[] {
     const record = this.payments.entries.get(key);
-    if (record?.state !== "transfer") return [];
-    const isRecovery = getSpend(record).payee.kind === "account";
-    return [isRecovery ? this.payments.delete(key) : this.payments.set(key, { ...record, state: "tap" })];
+    return record?.state === "transfer" ? [this.payments.set(key, { ...record, state: "tap" })] : [];
   }
 }
 

@@ -46,11 +46,13 @@ export async function sweepWallet(
   const ids: Hex[] = [];
   await transfers.synchronize();
   for (let roundIndex = 0; ; roundIndex++) {
+    // Coins that return during a synchronization are in no amount until the next one.
+    const wasSettled = context.getBalance().unsettled === 0n;
     ids.push(...(await sendLocks(transfers, recipient)), ...(await sendAccount(context, recipient)));
     await transfers.synchronize();
     const { spendable, pending, unsettled, awaitingReclaim, account, reserved } = context.getBalance();
     const movingAmount = spendable + pending + unsettled + account;
-    if (movingAmount === 0n || deadline.remainingMillis === 0) {
+    if ((movingAmount === 0n && wasSettled) || deadline.remainingMillis === 0) {
       const entries = ids.flatMap((id) => context.state.history.findEntry(id) ?? []);
       const sentAmount = sumAmounts(entries.filter(({ status }) => status === "completed"));
       return { sentAmount, remainingAmount: movingAmount + awaitingReclaim + reserved };

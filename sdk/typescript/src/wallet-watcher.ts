@@ -1,9 +1,13 @@
-import { computeBackoffMillis } from "./retry.js";
+import { computeBackoffMillis, sleepInBackground } from "./retry.js";
 import type { Balance } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
 
-const FIRST_DELAY_MILLIS = 200;
-const MAX_DELAY_MILLIS = 2_000;
+const MIN_DELAY_MILLIS = 250;
+const MAX_DELAY_MILLIS = 60_000;
+/** While money is in transit, the delay between rounds is this share of the time since the last event. */
+const DELAY_RATIO = 1 / 8;
+const LONG_POLL_MILLIS = 25_000;
+const MAX_RECONNECT_DELAY_MILLIS = 2_000;
 
 export type WatchOptions = {
   /** Runs after each synchronization. */
@@ -16,26 +20,25 @@ export type WatchOptions = {
 
 type WatchedWallet = { synchronize(): Promise<Balance>; fund(amount: bigint): Promise<unknown> };
 
-/** Runs a wallet's synchronizations in the background. */
+/** Synchronizes a wallet when the ledger reports money, after each of the wallet's own calls, and on a timer. */
 export class WalletWatcher {
-  #options: WatchOptions | undefined;
+  options: WatchOptions = {};
+  readonly #watchedCommitteeIds = new Set<number>();
   #isStopped = false;
-  #roundIndex = 0;
+  #isWoken = false;
+  #lastEventMillis = performance.now();
   #endWait = () => {};
 
   constructor(
     readonly context: WalletContext,
     readonly wallet: WatchedWallet,
-  ) {}
-
-  start(options: WatchOptions): void {
-    const isRunning = this.#options !== undefined;
-    this.#options = options;
-    if (!isRunning) void this.#runRounds();
+  ) {
+    void this.#runRounds();
   }
 
   wake(): void {
-    this.#roundIndex = 0;
+    this.#isWoken = true;
+    this.#lastEventMillis = performance.now();
     this.#endWait();
   }
 
@@ -46,22 +49,45 @@ export class WalletWatcher {
 
   async #runRounds(): Promise<void> {
     while (!this.#isStopped) {
-      try {
-        const { account } = await this.wallet.synchronize();
-        if (this.#options?.locksAccount && account > 0n) await this.wallet.fund(account);
-        this.#options?.onBalance?.(this.context.getBalance());
-      } catch (error) {
-        if (!this.#isStopped) this.#options?.onError?.(error);
-      }
-      if (!this.#isStopped)
-        await this.#wait(computeBackoffMillis(this.#roundIndex++, FIRST_DELAY_MILLIS, MAX_DELAY_MILLIS));
+      this.#isWoken = false;
+      const isIdle = await this.#runRound().catch((error) => {
+        if (!this.#isStopped) this.options.onError?.(error);
+        return false;
+      });
+      if (this.#isWoken) continue;
+      await new Promise((resolve) => {
+        const timer = setTimeout(resolve, this.#computeDelayMillis(isIdle));
+        this.#endWait = () => resolve(clearTimeout(timer));
+      });
     }
   }
 
-  #wait(delayMillis: number): Promise<void> {
-    return new Promise((resolve) => {
-      const timer = setTimeout(resolve, delayMillis);
-      this.#endWait = () => resolve(clearTimeout(timer));
-    });
+  /** Returns whether no money is in transit. */
+  async #runRound(): Promise<boolean> {
+    const { context, wallet } = this;
+    const { account } = await wallet.synchronize();
+    for (const { id } of context.knownCommittees) void this.#watchCommittee(id);
+    if (this.options.locksAccount && account > 0n) await wallet.fund(account);
+    const balance = context.getBalance();
+    this.options.onBalance?.(balance);
+    return balance.pending + balance.unsettled === 0n;
+  }
+
+  #computeDelayMillis(isIdle: boolean): number {
+    const { lockLifetimeMillis, acceptMarginMillis } = this.context.network;
+    const idleMillis = Math.min(MAX_DELAY_MILLIS, Number(lockLifetimeMillis - acceptMarginMillis) / 32);
+    const busyMillis = (performance.now() - this.#lastEventMillis) * DELAY_RATIO;
+    return Math.max(MIN_DELAY_MILLIS, isIdle ? idleMillis : Math.min(idleMillis, busyMillis));
+  }
+
+  async #watchCommittee(committeeId: number): Promise<void> {
+    if (this.#watchedCommitteeIds.has(committeeId)) return;
+    this.#watchedCommitteeIds.add(committeeId);
+    for (let failureCount = 0; !this.#isStopped;) {
+      const answer = await this.context.arrivals.watchFunds(committeeId, LONG_POLL_MILLIS).catch(() => undefined);
+      if (answer?.hasArrival) this.wake();
+      failureCount = answer === undefined ? failureCount + 1 : 0;
+      await sleepInBackground(computeBackoffMillis(failureCount, undefined, MAX_RECONNECT_DELAY_MILLIS));
+    }
   }
 }

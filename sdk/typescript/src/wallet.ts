@@ -1,9 +1,9 @@
 import type { Hex } from "./codec.js";
 import type { Ledger } from "./ledger.js";
 import type { Network } from "./network.js";
-import { computeLockId, type Invoice, type Payment } from "./objects.js";
+import type { Invoice, Payment } from "./objects.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
-import type { Balance } from "./wallet-balance.js";
+import type { Balance, Wait } from "./wallet-balance.js";
 import { WalletContext, type WalletOptions } from "./wallet-context.js";
 import { LockFunder } from "./wallet-funding.js";
 import type { HistoryEntry, HistoryQuery } from "./wallet-history.js";
@@ -15,10 +15,11 @@ import {
   openStorage,
   parseRecoveryCode,
 } from "./wallet-keys.js";
-import { recoverRanges } from "./wallet-recovery.js";
+import { releaseOverdueCoins } from "./wallet-recovery.js";
 import { Refresh } from "./wallet-refresh.js";
-import { isDueForRenewal, renewLocks } from "./wallet-renewal.js";
+import { renewLocks } from "./wallet-renewal.js";
 import type { RequestOptions } from "./wallet-requests.js";
+import { collectReturns, lockReturns } from "./wallet-returns.js";
 import { SpendSigner } from "./wallet-spends.js";
 import { WalletState } from "./wallet-state.js";
 import { type SweepResult, sweepWallet } from "./wallet-sweep.js";
@@ -106,6 +107,11 @@ export class Wallet {
     return this.#context.getBalance();
   }
 
+  /** Says what the money that cannot pay yet is waiting for. */
+  getWaits(): Wait[] {
+    return this.#context.listWaits();
+  }
+
   /** Returns the newest entries first, as of the last synchronization. */
   getHistory(query: HistoryQuery = {}): HistoryEntry[] {
     return this.#context.state.history.listEntries(query);
@@ -165,19 +171,25 @@ export class Wallet {
     return context.runLedgerTask(async () => {
       await this.#funder.submitPending();
       const committees = await context.readCommittees();
-      const statuses = await new Refresh(this.network, this.ledger, committees, context.state, this.publicKey).run();
-      await recoverRanges(this.#transfers, committees);
+      const refresh = () => new Refresh(context, committees).run();
+      let reading = await refresh();
+      if (await releaseOverdueCoins(context, reading)) reading = await refresh();
+      if (await lockReturns(context, committees, reading.fundsByCommittee)) reading = await refresh();
+      await this.#transfers.submitPending();
       await renewLocks(this.#transfers, committees);
-      const ending = statuses.filter(({ lock, state }) => state === "open" && isDueForRenewal(context, lock.terms));
-      await this.#funder.queueReclaims(ending.map(({ lock }) => computeLockId(this.network.networkId, lock)));
+      await this.#funder.recycleLocks(reading.statuses);
+      if (this.#watcher !== undefined) await collectReturns(context, reading.fundsByCommittee);
       return this.getBalance();
     });
   }
 
-  /** Synchronizes in the background whenever that is needed, until `close`. A second call replaces the options. */
+  /**
+   * Synchronizes in the background until `close`, so that money can pay as soon as it arrives. From then on, refunds and
+   * the coins of failed taps return to the wallet instead of its account. A second call replaces the options.
+   */
   watch(options: WatchOptions = {}): void {
     this.#watcher ??= new WalletWatcher(this.#context, this);
-    this.#watcher.start(options);
+    this.#watcher.options = options;
   }
 
   async close(): Promise<void> {

@@ -21,6 +21,7 @@ const CODECS: Record<string, Codec<unknown>> = {
   certificate: certificateCodec,
   bundle: bundleCodec,
   evidence: evidenceCodec,
+  evidence_of_denied_vote: evidenceCodec,
 };
 
 for (const [name, codec] of Object.entries(CODECS)) {

@@ -127,3 +127,9 @@ test("evidence needs two different spends that share a coin", () => {
   for (const change of [{}, { offset: 730n }, { offset: 0n, amount: 280n }, { lockId: networkId }])
     assert.equal(isEvidence(change), false);
 });
+
+test("a compact payment verifies, and a statement convicts only if it denies the vote", () => {
+  assert.ok(verifyPayment(ANCHORS, decodeVector(paymentCodec, "compact_payment")).valid);
+  assert.ok(verifyEvidence(ANCHORS, decodeVector(evidenceCodec, "evidence_of_denied_vote")));
+  assert.equal(verifyEvidence(ANCHORS, decodeVector(evidenceCodec, "evidence_without_denial")), undefined);
+});

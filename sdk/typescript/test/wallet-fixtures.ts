@@ -2,9 +2,8 @@ import { cpSync } from "node:fs";
 import type { TestContext } from "node:test";
 import { decode, encode, type Hex, varint } from "../src/codec.js";
 import { computeHash, generateHex } from "../src/crypto.js";
-import type { PaymentRequest } from "../src/gateway.js";
-import type { RecordedRange } from "../src/guarantor.js";
-import type { Decision, LockStatus, SpendDetails } from "../src/ledger.js";
+import type { PaymentRequest, ReleaseOrder } from "../src/gateway.js";
+import { type Decision, type LockStatus, type SpendDetails, signedOperationCodec } from "../src/ledger.js";
 import { Network, type NetworkFile } from "../src/network.js";
 import {
   batchHeaderCodec,
@@ -25,9 +24,9 @@ import { getMaximum } from "../src/wallet-state.js";
 import { createDirectory, failCall, MockTransport, NETWORK_FILE } from "./fixtures.js";
 import { ANCHORS, LEDGER_KEY } from "./vectors.js";
 
-export const [SUBMIT_OPERATIONS, GET_SPEND_STATUSES, SUBMIT_PAYMENTS, COMPLETE_SPENDS] = [301, 318, 400, 408];
+export const [SUBMIT_OPERATIONS, GET_SPEND_STATUSES, SUBMIT_PAYMENTS, RELEASE_COINS] = [301, 318, 400, 409];
 export const [GET_ACCOUNT_DETAILS, GET_SPEND_DETAILS] = [327, 328];
-const [GET_ROUTING_TABLE, GET_OFFSETS, GET_RECORDS] = [101, 102, 103];
+const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
 const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 const GET_ANNOUNCEMENTS = 12;
 const FIRST_OPERATOR_PORT = 100;
@@ -100,7 +99,7 @@ export function createDetails(fields: Partial<SpendDetails>): SpendDetails {
 }
 
 class MockOperator {
-  readonly records: (RecordedRange & { lockId: Hex })[] = [];
+  readonly records: { lockId: Hex; start: bigint; end: bigint; spendId: Hex }[] = [];
   isDown = false;
 
   findRecords({ lockId, offset, amount }: Input) {
@@ -133,7 +132,6 @@ class MockOperator {
         routes: [{ startKey: 0n, addressIndex: 1 }],
       }),
       [GET_OFFSETS]: () => request.items.map(getOffset),
-      [GET_RECORDS]: () => request.items.map((range) => ({ records: this.findRecords(range), hasMore: false })),
     };
     return (handlers[methodId] ?? failCall)();
   }
@@ -167,7 +165,8 @@ export class MockNetwork extends MockTransport {
         height: this.#height,
         signature: LEDGER_KEY.sign(computeHash(networkId, "ledger/time", nonce, encode(varint, this.#height))),
       }),
-      [SUBMIT_OPERATIONS]: (submission: Uint8Array) => createReceipt(submission, "applied", 1),
+      [SUBMIT_OPERATIONS]: (submission: Uint8Array) => this.#runOperation(submission),
+      [WATCH_FUNDS]: () => ({ isCollecting: false, returnBalance: 0n, returnedTotal: 0n, newLocks: [] }),
       [GET_ANNOUNCEMENTS]: () => [],
       [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
       [GET_OWNER_LOCKS]: ({ committeeId }: { committeeId: number }) => ({
@@ -210,10 +209,29 @@ export class MockNetwork extends MockTransport {
     this.handlers[SUBMIT_PAYMENTS] = ([{ payment }]: [PaymentRequest]) => [
       this.submit(payment) ? { kind: "accepted" } : { kind: "refused", code: "conflict" },
     ];
-    this.handlers[COMPLETE_SPENDS] = ([payment]: [Payment]) => {
-      this.submit(payment);
-      return [{ kind: "voided", paidAmount: 0n, refundedAmount: 0n, owedAmount: 0n }];
-    };
+    this.handlers[RELEASE_COINS] = (orders: ReleaseOrder[]) => orders.map((order) => this.#releaseCoins(order));
+  }
+
+  /** Releases the whole range if five members deny every unvoided spend of it. */
+  #releaseCoins({ provenLock: { lock }, offset, amount }: ReleaseOrder): string {
+    const range = { lockId: computeLockId(networkId, lock), offset, amount };
+    const members = this.operators
+      .slice(7 * lock.terms.committeeId)
+      .filter(({ isDown }, index) => index < 7 && !isDown);
+    if (members.length < 5) return "unavailable";
+    const heldIds = members.flatMap((member) => member.findRecords(range).map(({ spendId }) => spendId));
+    const countDenials = (spendId: Hex) => members.length - heldIds.filter((id) => id === spendId).length;
+    if (heldIds.some((spendId) => !this.voidedIds.has(spendId) && countDenials(spendId) < 5)) return "held";
+    this.#consumeRanges([range]);
+    this.#creditInTransit += amount;
+    return "consumed";
+  }
+
+  #runOperation(submission: Uint8Array) {
+    const { operation } = decode(signedOperationCodec, submission.subarray(1)).body;
+    if (operation.kind !== "reverse") return createReceipt(submission, "applied", 1);
+    this.voidedIds.add(computeSpendId(networkId, operation.spend));
+    return createReceipt(submission, "voided", 7);
   }
 
   /** Publishes evidence that each of these operators has voted for two spends of one coin. */
@@ -263,6 +281,14 @@ export class MockNetwork extends MockTransport {
     const { payee, inputs, owner } = spend;
     const isVoided = this.voidedIds.has(spendId);
     this.#decisions.set(spendId, { outcome: isVoided ? "returned" : "settled", height: this.#height + 1n });
+    this.#consumeRanges(inputs);
+    if (payee.kind === "account" && (isVoided || payee.account === owner)) this.#creditInTransit += sumAmounts(inputs);
+    if (payee.kind === "lock" && payee.terms.owner === owner) {
+      this.statuses.push(createLockStatus(owner, sumAmounts(inputs), payee.terms, spendId));
+    }
+  }
+
+  #consumeRanges(inputs: readonly Input[]): void {
     for (const { lockId, offset, amount } of inputs) {
       const status = this.#findLock(lockId) as LockStatus;
       status.spentRanges = [...status.spentRanges, { start: offset, end: offset + amount }].sort((a, b) =>
@@ -270,10 +296,6 @@ export class MockNetwork extends MockTransport {
       );
       status.spentAmount += amount;
       if (status.spentAmount === status.lock.amount) status.state = "fully_spent";
-    }
-    if (payee.kind === "account" && (isVoided || payee.account === owner)) this.#creditInTransit += sumAmounts(inputs);
-    if (payee.kind === "lock" && payee.terms.owner === owner) {
-      this.statuses.push(createLockStatus(owner, sumAmounts(inputs), payee.terms, spendId));
     }
   }
 

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { bytes, encode, struct, u8, varint } from "../src/codec.js";
 import { generateHex } from "../src/crypto.js";
@@ -9,8 +10,8 @@ import { paymentCodec } from "../src/payment-codec.js";
 import { Store } from "../src/store.js";
 import { Wallet } from "../src/wallet.js";
 import type { Balance } from "../src/wallet-balance.js";
+import { type KnownSpend, planRecovery } from "../src/wallet-recovery-plan.js";
 import {
-  COMPLETE_SPENDS,
   createDetails,
   createInvoice,
   createWallet,
@@ -18,6 +19,7 @@ import {
   GET_ACCOUNT_DETAILS,
   GET_SPEND_DETAILS,
   NETWORK,
+  RELEASE_COINS,
   SUBMIT_PAYMENTS,
 } from "./wallet-fixtures.js";
 
@@ -57,31 +59,52 @@ function listReasons({ waitingRanges }: Balance): string[] {
   return waitingRanges.map(({ reason }) => reason);
 }
 
-test("an unused range returns to the account after the recovery delay", async (context) => {
-  const { wallet, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
-  const { inputs } = (await wallet.pay(createInvoice(280n))).signedSpend.spend;
+const { cases } = JSON.parse(readFileSync(new URL("../../../recovery-cases.json", import.meta.url), "utf8"));
+type CaseRange = [lockId: string, start: number, end: number];
+type RecoveryCase = {
+  name: string;
+  locks: Record<string, { overdue_offset: number; consumed: [number, number][]; expired: boolean }>;
+  spends: { role: KnownSpend["role"]; inputs: CaseRange[]; overdue: boolean; voided: boolean }[];
+  expected_voids: number[];
+  expected_orders: CaseRange[];
+};
+
+for (const { name, locks, spends, expected_voids, expected_orders } of cases as RecoveryCase[]) {
+  test(`shared case: ${name}`, () => {
+    const parseRange = ([lockId, start, end]: CaseRange) => ({
+      lockId,
+      offset: BigInt(start),
+      amount: BigInt(end - start),
+    });
+    const plan = planRecovery(
+      Object.entries(locks).map(([lockId, lock]) => ({
+        lockId,
+        settledRanges: lock.consumed.map(([start, end]) => ({ start: BigInt(start), end: BigInt(end) })),
+        overdueOffset: BigInt(lock.overdue_offset),
+        isExpired: lock.expired,
+      })),
+      spends.map(({ role, inputs, overdue, voided }) => ({
+        role,
+        inputs: inputs.map(parseRange),
+        isOverdue: overdue,
+        isVoided: voided,
+      })),
+    );
+    assert.deepEqual(
+      [plan.voidIndexes, new Set(plan.orders)],
+      [expected_voids, new Set(expected_orders.map(parseRange))],
+    );
+  });
+}
+
+test("an unused range is released after the release delay, without a second spend", async (context) => {
+  const { wallet, transport, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
+  await wallet.pay(createInvoice(280n));
   assert.equal((await wallet.synchronize()).unsettled, 280n);
-  assert.deepEqual(listSubmittedSpends(), []);
+  assert.equal(transport.getCalls(RELEASE_COINS).length, 0);
 
   assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 280n);
-  assert.deepEqual(
-    listSubmittedSpends().map((spend) => spend.inputs),
-    [inputs],
-  );
-});
-
-test("a recovery spend is repeated with the same bytes, but not once its tap is reversed", async (context) => {
-  const { wallet, transport, voidTap, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
-  const payment = await wallet.pay(createInvoice(280n));
-  transport.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "pending" }];
-  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).pending, 280n);
-  const spends = listSubmittedSpends();
-  assert.ok(spends.length > 3);
-  assert.deepEqual(spends, Array(spends.length).fill(spends[0]));
-
-  voidTap(payment);
-  assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 280n);
-  assert.equal(listSubmittedSpends().length, spends.length);
+  assert.deepEqual([transport.getCalls(RELEASE_COINS).length, listSubmittedSpends()], [1, []]);
 });
 
 test("a settled tap is not spent again", async (context) => {
@@ -91,12 +114,11 @@ test("a settled tap is not spent again", async (context) => {
   assert.deepEqual(listSubmittedSpends(), []);
 });
 
-test("a tap that three of seven operators hold waits for its reversal, and is then completed", async (context) => {
+test("a tap that three of seven operators hold waits for its reversal, and is then released", async (context) => {
   const { wallet, transport, voidTap, listSubmittedSpends, synchronizeRepeatedly } = await createFixture(context);
   const payment = await wallet.pay(createInvoice(700n));
   transport.recordAt(payment, 0, 1, 2);
   assert.deepEqual(listReasons(await synchronizeRepeatedly(wallet, 10_000n)), ["held_by_operators"]);
-  assert.equal(transport.getCalls(COMPLETE_SPENDS).length, 0);
 
   voidTap(payment);
   assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 700n);
@@ -108,7 +130,7 @@ test("a tap that was voided with three operators down returns when they are back
   const stopped = transport.operators.slice(0, 3);
   for (const operator of stopped) operator.isDown = true;
   voidTap(await wallet.pay(createInvoice(700n)));
-  assert.deepEqual(listReasons(await synchronizeRepeatedly(wallet, 10_000n)), ["completing_reversal"]);
+  assert.deepEqual(listReasons(await synchronizeRepeatedly(wallet, 10_000n)), ["no_quorum"]);
 
   for (const operator of stopped) operator.isDown = false;
   assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).account, 700n);
@@ -139,19 +161,6 @@ test("a second device recovers the coins outside the overlap", async (context) =
   assert.equal((await second.synchronize()).unsettled, 700n);
   const { spendable, account } = await synchronizeRepeatedly(second, 9_850n);
   assert.deepEqual([spendable, account], [9_150n, 700n]);
-});
-
-test("coins that only spends of settled coins hold await the reclaim", async (context) => {
-  const { wallet, transport, openAfterCrash, synchronizeRepeatedly } = await createFixture(context);
-  const second = await openAfterCrash();
-  await second.pay(createInvoice(50n));
-  const first = await wallet.pay(createInvoice(100n));
-  transport.recordAt(await second.pay(createInvoice(100n)), 5, 6);
-  transport.recordAt(await wallet.pay(createInvoice(100n)), 0, 1);
-  assert.ok(transport.submit(first) && transport.submit(await second.pay(createInvoice(150n))));
-
-  const balance = await synchronizeRepeatedly(wallet, 9_750n);
-  assert.deepEqual([balance.unsettled, balance.awaitingReclaim, listReasons(balance)], [0n, 50n, ["conflict"]]);
 });
 
 test("after a conflict the wallet continues at the third-highest offset of seven", async (context) => {
@@ -255,7 +264,7 @@ test("a wallet of the first release does not show its settled coins as unsettled
   assert.deepEqual([spendable, unsettled], [9_720n, 0n]);
 });
 
-test("a recovering tap of the first release keeps its invoice paid and its recovery spend", async (context) => {
+test("a recovering tap of the first release keeps its invoice paid, and its recovery spend is voided", async (context) => {
   const fixture = await createFixture(context);
   const { wallet, directory, transport, listSubmittedSpends, synchronizeRepeatedly } = fixture;
   const invoice = createInvoice(280n);
@@ -270,9 +279,7 @@ test("a recovering tap of the first release keeps its invoice paid and its recov
   context.after(() => upgraded.close());
 
   await assert.rejects(upgraded.pay({ ...invoice, amount: 1n }), { code: "payment_id_reused" });
+  transport.sealBatches(600n);
   assert.equal((await synchronizeRepeatedly(upgraded, 10_000n)).account, 280n);
-  assert.deepEqual(
-    listSubmittedSpends().map(({ paymentId }) => paymentId),
-    [{ terminalId: 0n, nonce: invoice.paymentId.nonce }],
-  );
+  assert.deepEqual([transport.voidedIds.size, listSubmittedSpends()], [1, []]);
 });

@@ -5,12 +5,15 @@ import { cpSync, mkdtempSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 import {
   CallError,
   type Endpoint,
+  encode,
   Ledger,
   type Method,
   Network,
+  paymentCodec,
   SigningKey,
   signOperation,
   Terminal,
@@ -188,4 +191,35 @@ test("a server is refused unless its own organization's CA issued its certificat
   context.after(() => ledger.close());
   await assert.rejects(ledger.getRegistry());
   assert.match(errors.join(), /certificate/);
+});
+
+test("a watched wallet pays with merged transfers, a refund and a released tap", async (context) => {
+  const [sender, rider] = [await createWallet(context, [2_000n]), await createWallet(context, [])];
+  const terminal = await openTerminal(context);
+  const waitForFunds = async (expected: bigint, description: string) => {
+    const startMillis = performance.now();
+    await waitUntil(async () => rider.getBalance().spendable === expected);
+    context.diagnostic(`${description} can pay after ${Math.round(performance.now() - startMillis)} ms`);
+  };
+  for (const wallet of [sender, rider]) wallet.watch();
+  for (let count = 1n; count <= 12n; count++) {
+    await sender.send(rider.publicKey, 100n);
+    await waitForFunds(100n * count, "a transfer");
+  }
+  const { payment, spend } = await payInvoice(rider, terminal, 1n);
+  assert.ok(encode(paymentCodec, payment).length <= 320);
+  await waitUntil(async () => isDeepStrictEqual(await terminal.findPayment(spend.paymentId), spend));
+  await terminal.refund({ spend, refundId: 1n, amount: 1n });
+  await waitForFunds(1_200n, "a refund");
+  await rider.pay(terminal.beginTap(300n));
+  await waitForFunds(1_200n, "a tap that no gate received");
+
+  // A merge may be moving part of the funds.
+  await waitUntil(() =>
+    payInvoice(rider, terminal, 1_200n).then(
+      ({ outcome }) => outcome.kind === "accepted",
+      () => false,
+    ),
+  );
+  assert.equal(rider.getHistory().filter(({ kind }) => kind === "received").length, 12);
 });

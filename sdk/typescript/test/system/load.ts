@@ -1,7 +1,6 @@
 // Taps and transfers against a cluster with faults. The process may be killed at any time, and resumes from DIRECTORY.
 // Usage: node load.js prepare|run|finish CLUSTER_DIRECTORY TERMINAL_API_KEY_FILE DIRECTORY
 // Each line of DIRECTORY/events is "EVENT SPEND_HEX". After "finish", every "begun" line has a line with its outcome.
-// A "recovering" line holds a wallet's spend of an overdue tap's ranges to its own account.
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { appendFileSync, readFileSync } from "node:fs";
@@ -17,7 +16,6 @@ import {
   encode,
   formatHex,
   type Hex,
-  Ledger,
   type Method,
   Network,
   parseHex,
@@ -30,6 +28,7 @@ import {
   Wallet,
 } from "../../src/index.js";
 import { Deadline, retryUntil } from "../../src/retry.js";
+import { paysOwner } from "../../src/wallet-state.js";
 
 const WALLET_COUNT = 4;
 const LOCK_AMOUNT = 1_000_000_000n;
@@ -51,8 +50,10 @@ class RecordingTransport extends TlsTransport {
   override call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
     for (const { payment } of method.id === SUBMIT_PAYMENTS ? (request as PaymentRequest[]) : []) {
       const { spend } = payment.signedSpend;
-      if (spend.payee.kind === "account") recordEvent("recovering", spend);
-      else transfersById.set(computeSpendId(network.networkId, spend), spend);
+      const spendId = computeSpendId(network.networkId, spend);
+      if (paysOwner(spend) && !readFileSync(eventFile, "utf8").includes(spend.paymentId.nonce))
+        recordEvent("pending", spend);
+      transfersById.set(spendId, spend);
     }
     return super.call(endpoint, method, request, timeoutMillis);
   }
@@ -131,7 +132,7 @@ async function finishTaps(): Promise<void> {
   await terminal.awaitReversals(TIMEOUT_MILLIS);
   const lastEntries = new Map(readEvents().map((entry) => [entry.spendHex, entry]));
   for (const { event, spendHex, spend } of lastEntries.values()) {
-    if (spend.payee.kind !== "account" || event === "recovering") continue;
+    if (spend.payee.kind !== "account") continue;
     const state = (await terminal.getTap(spend.paymentId))?.state;
     if (event === "begun") recordEvent(state === "accepted" ? "accepted" : "aborted", spend);
     else assert.equal(state, event === "accepted" ? "accepted" : "reversed", `the stored state of ${spendHex}`);
@@ -140,27 +141,19 @@ async function finishTaps(): Promise<void> {
   await terminal.close();
 }
 
-/** Adds a tap that no terminal receives, and waits until the ledger has a spend of the ranges of every tap. */
+/** Adds a tap that no terminal receives, and waits until the ledger has consumed the ranges of every tap. */
 async function recoverRanges(): Promise<void> {
   const wallets = await openWallets();
   const [wallet] = wallets as [Wallet];
   const paymentId = { terminalId: 1n, nonce: generateHex(16) };
   const lostPayment = await wallet.pay({ payee: network.ledgerKey, amount: 100n, paymentId });
   recordEvent("aborted", lostPayment.signedSpend.spend);
-  const ledger = new Ledger(network, { readerKey: issuerKey, timeoutMillis: TIMEOUT_MILLIS });
-  const spentRanges = new Set<string>();
   await retryUntil("the recovery of the taps' ranges", new Deadline(TIMEOUT_MILLIS), async () => {
-    await Promise.all(wallets.map((openWallet) => openWallet.synchronize()));
-    const spends = readEvents().flatMap(({ spend }) => (spend.payee.kind === "account" ? [spend] : []));
-    const formatRange = ({ inputs }: Spend) => `${inputs[0]?.lockId}:${inputs[0]?.offset}`;
-    for (const spend of spends) {
-      if (!spentRanges.has(formatRange(spend)) && (await ledger.getSpendStatus(spend)).certificate) {
-        spentRanges.add(formatRange(spend));
-      }
-    }
-    return spends.every((spend) => spentRanges.has(formatRange(spend))) ? true : undefined;
+    const balances = await Promise.all(wallets.map((openWallet) => openWallet.synchronize()));
+    return balances.every(({ unsettled, pending }) => unsettled + pending === 0n) && wallet.getBalance().account >= 100n
+      ? true
+      : undefined;
   });
-  ledger.close();
   await Promise.all(wallets.map((openWallet) => openWallet.close()));
 }
 

@@ -71,11 +71,7 @@ final class TypeScriptClients implements Scenario {
         List<Event> events = Files.readAllLines(directory.resolve("events")).stream()
                 .map(this::parseEvent)
                 .toList();
-        Set<List<Input>> recoveredInputs = events.stream()
-                .filter(event -> event.name.equals("recovering"))
-                .map(event -> event.spend.inputs())
-                .collect(Collectors.toSet());
-        events.forEach(event -> recordEvent(history, event, recoveredInputs.contains(event.spend.inputs())));
+        events.forEach(event -> recordEvent(history, event));
     }
 
     private Event parseEvent(String line) {
@@ -87,16 +83,14 @@ final class TypeScriptClients implements Scenario {
         return new Event(fields[0], spend);
     }
 
-    /** The checker's honest sender signs each range once. The script itself checks that a recovered range returned. */
-    private void recordEvent(HistoryWriter history, Event event, boolean isSignedTwice) {
+    private void recordEvent(HistoryWriter history, Event event) {
         context.getCounters().increment("typescript." + event.name);
         switch (event.name) {
-            case "begun", "recovering" -> {}
+            case "begun" -> {}
             case "reversed" -> history.recordReversalReceipt(event.spend.encode(), 0);
             default -> {
                 TapOutcome outcome = TapOutcome.valueOf(event.name.toUpperCase(Locale.ROOT));
-                SenderKind sender = isSignedTwice ? SenderKind.CHEATING : SenderKind.HONEST;
-                history.recordTap(event.spend.encode(), event.spend.amount(), sender, outcome, 0, 0);
+                history.recordTap(event.spend.encode(), event.spend.amount(), SenderKind.HONEST, outcome, 0, 0);
             }
         }
     }

@@ -1,0 +1,39 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytes, encode, struct, u8 } from "../src/codec.js";
+import { computeHash, signatureCodec } from "../src/crypto.js";
+import { HttpsTransport } from "../src/https-transport.js";
+import { NETWORK } from "./fixtures.js";
+import { LEDGER_KEY } from "./vectors.js";
+
+test("a relayed answer is refused if it is changed, replayed or from another partition", async (context) => {
+  const signAnswer = (call: Uint8Array, partition: string, answer: string) =>
+    LEDGER_KEY.sign(computeHash(NETWORK.networkId, "access/answer", partition, call, answer));
+  const callWith = (sign: (call: Uint8Array) => string) => {
+    context.mock.method(globalThis, "fetch", async (_url: string, { body }: { body: Uint8Array }) => {
+      const answer = encode(struct({ body: bytes, signature: signatureCodec }), {
+        body: Uint8Array.of(7),
+        signature: sign(body),
+      });
+      return new Response(Uint8Array.from(answer));
+    });
+    const transport = new HttpsTransport(NETWORK, ["https://127.0.0.1"]);
+    return transport.call(NETWORK.getRegistryPartition(), { id: 1, request: u8, response: u8 }, 0, 60_000);
+  };
+  let signature = "";
+  const signOnce = (call: Uint8Array) => {
+    signature ||= signAnswer(call, "00", "07");
+    return signature;
+  };
+
+  assert.equal(await callWith(signOnce), 7);
+  await assert.rejects(callWith(signOnce), /has not signed/);
+  await assert.rejects(
+    callWith((call) => signAnswer(call, "00", "08")),
+    /has not signed/,
+  );
+  await assert.rejects(
+    callWith((call) => signAnswer(call, "01", "07")),
+    /has not signed/,
+  );
+});
