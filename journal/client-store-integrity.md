@@ -41,7 +41,7 @@ run thousands of taps a second, to cover only damage that coincides with a crash
 | A native module for `flock` | A second native dependency |
 | An abstract socket named after the directory's device and inode | Chosen for Linux. The kernel releases it, and closing a file does not. macOS and the BSDs use `O_EXLOCK`, and LevelDB's lock suffices on Windows; only Linux was tested |
 
-The socket is per network namespace, so between containers LevelDB's own lock decides, which no refused open releases any more. Another
+The socket is per network namespace, so the SDK also has the `flock` command lock an inherited descriptor. Without that command, LevelDB's own lock decides between containers. Another
 local user who can see the directory could bind the name first. That prevents an open, and never permits a second one.
 
 ## The Java directory lock

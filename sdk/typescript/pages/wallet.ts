@@ -95,7 +95,9 @@ class WalletPage {
 
   #renderWallet(): void {
     renderBalance(this.wallet.getBalance());
-    renderHistory(this.wallet.getHistory({ limit: HISTORY_LIMIT }));
+    const entries = this.wallet.getHistory({ limit: HISTORY_LIMIT });
+    renderHistory(entries);
+    if (entries.find(({ kind }) => kind === "payment")?.status !== "pending") setVisible("#payment", false);
   }
 
   #handleTapMessage(message: TapMessage): void {

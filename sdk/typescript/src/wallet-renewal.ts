@@ -23,9 +23,11 @@ export async function renewLocks(transfers: TransferSender, committees: Committe
   const planMoves = (target: Committee) => {
     const ownSpends = [...state.payments.entries.values()].map(getSpend).filter(paysOwner);
     const movingAmount = ownSpends.reduce((sum, spend) => sum + sumUnspentCoins(state, spend), 0n);
-    const holdsTarget = context.sumSpendableIn(target.id) > 0n;
+    const holdsMost = committees.registry.committees.every(
+      ({ id }) => context.sumSpendableIn(id) <= context.sumSpendableIn(target.id),
+    );
     const shouldMove = (terms: LockTerms) => {
-      const isRequested = isDueForRenewal(context, terms) || (holdsTarget && terms.committeeId !== target.id);
+      const isRequested = isDueForRenewal(context, terms) || (holdsMost && terms.committeeId !== target.id);
       return committees.shouldMove(committees.getCommittee(terms.committeeId), target, owner, isRequested);
     };
     return planSpends(listMovingRanges(listRanges(), shouldMove), (sumRanges(listRanges()) - movingAmount + 1n) / 2n);

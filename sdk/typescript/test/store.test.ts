@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import {
@@ -199,4 +199,15 @@ test("a store has one opener, whatever its path, thread or process, and after re
   assert.equal(openInProcess(link), "opened\n");
   assert.equal(await openInWorker(link), "opened\n");
   assert.deepEqual(await readEntries(directory), ENTRIES);
+});
+
+test("a store that its holder has copied keeps a lock that other network namespaces see", async (context) => {
+  if (process.platform !== "linux" || spawnSync("flock", ["--help"]).error) return context.skip("flock is missing");
+  const directory = await createStore(writeSealed);
+  const tryLock = () => spawnSync("flock", ["-n", join(directory, "state"), "true"]).status;
+  const store = await Store.open(directory, IDENTITY, false);
+  cpSync(directory, createDirectory(), { recursive: true });
+  assert.equal(tryLock(), 1);
+  await store.close();
+  assert.equal(tryLock(), 0);
 });

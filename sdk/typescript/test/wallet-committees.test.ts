@@ -12,11 +12,12 @@ import {
   SUBMIT_OPERATIONS,
 } from "./wallet-fixtures.js";
 
-/** Returns a wallet with 1,000 in each committee. The lock of committee 0 expires first, and no gateway runs. */
+/** Returns a wallet with 1,000 in each committee. The lock of committee 0 expires first, and no quorum can merge them. */
 async function createSplitWallet(context: TestContext) {
   const fixture = await createWallet(context, 1_000n);
   const fallbackTimeMillis = NETWORK.genesisTimeMillis + NETWORK.lockLifetimeMillis + 1n;
   fixture.statuses.push(createLockStatus(fixture.wallet.publicKey, 1_000n, { committeeId: 1, fallbackTimeMillis }));
+  for (const operator of fixture.transport.operators) operator.isDown = true;
   await fixture.wallet.synchronize();
   return fixture;
 }
@@ -69,7 +70,6 @@ test("a payment prefers an open committee, also after a restart, and falls back 
   const { wallet, transport, openAfterCrash } = await createSplitWallet(context);
   assert.equal(await payAndGetCommitteeId(wallet, 1n), 0);
   transport.retiredIds.push(0);
-  for (const operator of transport.operators.slice(7, 10)) operator.isDown = true;
   await wallet.synchronize();
   const restarted = await openAfterCrash();
 
@@ -106,4 +106,12 @@ test("evidence with an invalid signature convicts nobody", async (context) => {
   for (const { roots } of transport.convictions) Object.assign(roots[0] ?? {}, { signature: roots[1]?.signature });
   assert.equal((await wallet.synchronize()).spendable, 2_000n);
   assert.equal(await payAndGetCommitteeId(wallet, 1n), 0);
+});
+
+test("locks of two committees are merged, so that one payment can take both", async (context) => {
+  const { wallet, transport } = await createSplitWallet(context);
+  for (const operator of transport.operators) operator.isDown = false;
+  transport.startGateways();
+  await wallet.awaitPendingFunds();
+  assert.ok(transport.submit(await wallet.pay(createInvoice(2_000n))));
 });

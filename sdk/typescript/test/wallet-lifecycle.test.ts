@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { generateHex } from "../src/crypto.js";
+import type { LockStatus } from "../src/ledger.js";
+import { WebCryptoSigner } from "../src/signer.js";
+import { verifyPayment } from "../src/verifier.js";
+import { Wallet } from "../src/wallet.js";
+import { createDirectory } from "./fixtures.js";
+import {
+  createInvoice,
+  createLockStatus,
+  createWallet,
+  EMPTY_ACCOUNT,
+  GET_ACCOUNT_DETAILS,
+  MockNetwork,
+  NETWORK,
+} from "./wallet-fixtures.js";
+
+const HOUR_BATCHES = 3_600n;
+
+test("a restored wallet pays only once a quorum has told how far its lock is signed", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.recordAt(await wallet.pay(createInvoice(300n)), 0, 1, 2, 3, 4);
+  const restored = await Wallet.restore(NETWORK, createDirectory(), wallet.takeRecoveryCode() as string, { transport });
+  context.after(() => restored.close());
+  for (const operator of transport.operators.slice(0, 3)) operator.isDown = true;
+  assert.equal((await restored.synchronize()).spendable, 0n);
+
+  for (const operator of transport.operators) operator.isDown = false;
+  await restored.synchronize();
+  assert.equal((await restored.pay(createInvoice(1n))).signedSpend.spend.inputs[0]?.offset, 300n);
+});
+
+test("concurrent payments with an asynchronous signer do not overlap", async (context) => {
+  const [signer, transport] = [await WebCryptoSigner.importSeed(generateHex(32)), new MockNetwork()];
+  const wallet = await Wallet.create(NETWORK, createDirectory(), { signer, transport });
+  context.after(() => wallet.close());
+  transport.statuses.push(createLockStatus(signer.publicKey, 1_000n));
+  await wallet.synchronize();
+
+  const payments = await Promise.all([1n, 2n, 3n].map((amount) => wallet.pay(createInvoice(amount))));
+  assert.ok(payments.every((payment) => verifyPayment(NETWORK, payment).valid && transport.submit(payment)));
+});
+
+test("a lock is renewed in the last quarter of its life", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.sealBatches(25n * 24n * HOUR_BATCHES);
+  await wallet.awaitPendingFunds();
+  transport.sealBatches(10n * 24n * HOUR_BATCHES);
+  assert.equal((await wallet.synchronize()).spendable, 1_000n);
+});
+
+test("a wallet that comes online 23 h before its fallback time says so, and locks the reclaim again", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context, 1_000n);
+  transport.sealBatches((30n * 24n - 23n) * HOUR_BATCHES);
+  await wallet.synchronize();
+  await assert.rejects(wallet.pay(createInvoice(1n)), /1000 more has expired and returns by itself within 2[34] h/);
+
+  transport.sealBatches(24n * HOUR_BATCHES);
+  Object.assign(statuses[0] as LockStatus, { state: "reclaimed" });
+  transport.handlers[GET_ACCOUNT_DETAILS] = () => ({ ...EMPTY_ACCOUNT, balance: 1_500n });
+  const { pending, account } = await wallet.synchronize();
+  assert.deepEqual([pending, account], [1_000n, 500n]);
+});
