@@ -65,7 +65,7 @@ export const CONCURRENT_CASES = {
     const [wallet, merchant] = await createParties(5000);
     const tap = await cluster.signTap(wallet, merchant, 700);
     const payment = cluster.decodePayment(tap.payment);
-    payment.locks[0].proof.signedHeader.signature = "00".repeat(64);
+    payment.locks[0].proof.signature = "00".repeat(64);
     const answers = [await reverseTap(merchant, { ...tap, payment: cluster.encodePayment(payment) }), await submitTap(merchant, tap, 3)];
     await cluster.awaitBatches(4);
     const balance = await cluster.getBalance(merchant.account);
