@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -90,6 +91,11 @@ class GatewayProcessTest {
         waitUntil("a payment is accepted", () -> submitPayment.get().join().isAccepted());
 
         CLUSTER.getCluster().pauseNode(gateway);
+        // A process runs on after SIGSTOP until one of its threads has been scheduled to take the signal.
+        Path statusFile = Path.of("/proc/%d/status"
+                .formatted(
+                        CLUSTER.getCluster().findProcess(gateway).orElseThrow().pid()));
+        waitUntil("the gateway has stopped", () -> Files.readString(statusFile).contains("(stopped)"));
         CompletableFuture<PaymentOutcome> outcome = submitPayment.get();
         Thread.sleep(3_000);
         CLUSTER.getCluster().resumeNode(gateway);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
+import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.client.ledger.LedgerClient;
@@ -32,6 +33,9 @@ import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
@@ -98,9 +102,7 @@ class WideCommitteeTest {
             CallResult<List<Decision>> receipt = environment.await(callback ->
                     new LedgerClient(environment, CLUSTER.getNetwork()).submitCertificates(List.of(second), callback));
             assertThat(receipt.getOrThrow().getFirst().outcome()).isEqualTo(Outcome.INSUFFICIENT_VOTES);
-            assertThat(terminal.submit(spends.secondTap, spends.second, TAP_TIMEOUT)
-                            .refusal())
-                    .isEqualTo(RefusalCode.CONFLICT);
+            assertThat(submitWithoutReversal(spends.second).refusal()).isEqualTo(RefusalCode.CONFLICT);
         }
     }
 
@@ -148,10 +150,23 @@ class WideCommitteeTest {
                 .containsExactly(0, 1, 2);
     }
 
+    /** A terminal would reverse the refused tap, and the statements of its release would convict the colluders. */
+    private PaymentOutcome submitWithoutReversal(Payment payment) {
+        var credential = new TokenAuthority(CLUSTER.getDeployment().readTokenSecret())
+                .issueTerminalCredential(merchant, payment.spend().paymentId().terminalId());
+        var request =
+                PaymentRequest.ofTerminal(credential, payment, payment.spend().amount(), (int) TAP_TIMEOUT.toMillis());
+        NodeSpec gateway = CLUSTER.getDeployment().listNodes(Role.GATEWAY).getFirst();
+        return environment.await(callback -> new GatewayClient(environment)
+                .submitPayments(gateway.toEndpoint(), List.of(request), (_, outcome) -> callback.accept(outcome)));
+    }
+
+    /** Closes {@code wallet}, which would otherwise order a release of the coins. */
     private DoubleSpend signDoubleSpend(Wallet wallet) {
         Tap firstTap = terminal.beginTap(100);
         Tap secondTap = terminal.beginTap(100);
         Payment first = wallet.pay(firstTap.getInvoice());
+        wallet.close();
         return new DoubleSpend(
                 firstTap,
                 first,
