@@ -1,5 +1,9 @@
 package org.signonce.client;
 
+import org.signonce.client.wallet.Payout;
+import org.signonce.client.wallet.Sweep;
+import java.util.List;
+import org.signonce.client.wallet.HistoryEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -15,7 +19,6 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -104,16 +107,12 @@ public final class Wallet implements AutoCloseable {
         return loop.await(() -> agent.pay(invoice));
     }
 
-    /** Pays another wallet. It is irreversible; if the result is not accepted yet, the wallet keeps trying. */
+    /**
+     * Pays another wallet. It is irreversible; if the result is not accepted yet, the wallet keeps trying, and a call with the same
+     * arguments within an hour resumes that transfer. To survive a crash during the call, pass a request ID.
+     */
     public Transfer send(PublicKey recipient, long amount) {
-        try {
-            return loop.await(() -> agent.send(recipient, amount));
-        } catch (CallFailedException exception) {
-            throw new CallFailedException(
-                    ErrorCode.FAILED_PRECONDITION,
-                    "the transfer may be pending, and without a requestId it must not be repeated: "
-                            + exception.getMessage());
-        }
+        return loop.await(() -> agent.send(recipient, amount));
     }
 
     /**
@@ -123,6 +122,26 @@ public final class Wallet implements AutoCloseable {
      */
     public Transfer send(PublicKey recipient, long amount, String requestId) {
         return loop.await(() -> agent.send(recipient, amount, requestId));
+    }
+
+    /** Pays up to 50,000 wallets, and returns their results in order. All calls with one list and {@code requestId} pay each once. */
+    public List<Payout.Result> sendAll(List<Payout> payouts, String requestId) {
+        return loop.await(() -> agent.sendAll(payouts, requestId));
+    }
+
+    /** Moves the locks and the account to the key of a new wallet, as after the loss of a phone. Repeat it while funds remain. */
+    public Sweep sweep(PublicKey recipient) {
+        return loop.await(() -> agent.sweep(recipient));
+    }
+
+    /** Returns up to {@code limit} entries, at most 10,000, newest first and without contacting the ledger. */
+    public List<HistoryEntry> getHistory(int limit) {
+        return loop.await(() -> agent.getHistory(limit));
+    }
+
+    /** Like {@link #getHistory}, after a refresh and with the current reversals and refunds. */
+    public List<HistoryEntry> fetchHistory(int limit) {
+        return loop.await(() -> agent.fetchHistory(limit));
     }
 
     /**
@@ -138,12 +157,12 @@ public final class Wallet implements AutoCloseable {
         return loop.await(() -> agent.fund(amount, requestId));
     }
 
-    /** Reads the wallet's locks and account from the ledger. */
+    /** Reads the wallet's locks and account from the ledger, and makes returned funds spendable. */
     public Balance refresh() {
         return loop.await(agent::refresh);
     }
 
-    /** Runs one round of maintenance now: recovery of unused ranges, renewal, reclaim and top-up. */
+    /** Runs one round of maintenance now: release of overdue coins, renewal, merging, reclaim and top-up. */
     public Balance synchronize() {
         return loop.await(agent::synchronize);
     }
@@ -158,7 +177,7 @@ public final class Wallet implements AutoCloseable {
         return awaitBalance(balance -> balance.pending() == 0, timeout);
     }
 
-    /** Refreshes after each ledger batch until the balance meets {@code condition}. */
+    /** Refreshes after each ledger batch, and whenever funds arrive, until the balance meets {@code condition}. */
     public Balance awaitBalance(Predicate<Balance> condition, Duration timeout) {
         long startNanos = System.nanoTime();
         Balance balance = loop.await(agent::refresh, timeout);

@@ -13,7 +13,8 @@ import org.signonce.protocol.crypto.Hash;
  * @param account the ledger account's available balance, from which locks are funded
  * @param reserved payments to the account that their terminals may still reverse
  * @param owed what merchants owe on reversed payments that the wallet still tracks; it is not part of the funds
- * @param waitingRanges why overdue coins of {@code unsettled} and {@code awaitingReclaim} have not returned
+ * @param waitingRanges why overdue coins of {@code unsettled} have not returned
+ * @param waits what the coins of {@code pending}, {@code unsettled} and {@code awaitingReclaim} wait for
  */
 public record Balance(
         long spendable,
@@ -24,7 +25,7 @@ public record Balance(
         long reserved,
         long owed,
         List<LockSummary> locks,
-        List<WaitingRange> waitingRanges) {
+        List<WaitingRange> waitingRanges, List<Wait> waits) {
     /** One lock. The coins from {@code nextOffset} on are not signed for anyone. */
     public record LockSummary(
             Hash lockId,
@@ -37,6 +38,9 @@ public record Balance(
 
     public Balance(
             long spendable, long pending, long unsettled, long awaitingReclaim, long account, List<LockSummary> locks) {
-        this(spendable, pending, unsettled, awaitingReclaim, account, 0, 0, locks, List.of());
+        this(spendable, pending, unsettled, awaitingReclaim, account, 0, 0, locks, List.of(), List.of()); }
+
+    public long sumWaits(Wait.Reason reason) {
+        return waits.stream().filter(wait -> wait.reason() == reason).mapToLong(Wait::amount).sum();
     }
 }

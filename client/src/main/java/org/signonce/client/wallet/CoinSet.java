@@ -18,13 +18,14 @@ final class CoinSet {
     /** Returns the coins that the ledger has consumed. */
     static CoinSet ofSettledCoins(WalletState state) {
         CoinSet coins = new CoinSet();
-        for (HeldLock held : state.locks.values()) {
-            IntervalSet settled = held.settledRanges;
-            for (int index = 0; index < settled.getIntervalCount(); index++) {
-                coins.add(new Input(held.id, settled.getStart(index), settled.getEnd(index) - settled.getStart(index)));
-            }
-        }
+        state.locks.values().forEach(held -> coins.addIntervals(held.id, held.settledRanges));
         return coins;
+    }
+
+    void addIntervals(Hash lockId, IntervalSet intervals) {
+        for (int index = 0; index < intervals.getIntervalCount(); index++) {
+            add(new Input(lockId, intervals.getStart(index), intervals.getEnd(index) - intervals.getStart(index)));
+        }
     }
 
     /** Adds {@code range} and returns its parts that were not in the set. */

@@ -27,6 +27,11 @@ final class CommitteeFinder {
         return findFirst(committees.rankCommittees(state, preferredId), owner, needsNoCheck);
     }
 
+    /** Returns the best committee without asking its members. */
+    Optional<Integer> findBestCommittee() {
+        return committees.rankCommittees(state, preferredId).stream().findFirst();
+    }
+
     /** Like {@link #findCommittee}, but fails with {@code NO_COMMITTEE} if there is none. */
     CompletableFuture<Integer> requireCommittee(PublicKey owner, IntPredicate needsNoCheck) {
         return findCommittee(owner, needsNoCheck)

@@ -6,16 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.protocol.Committee;
-import org.signonce.protocol.Input;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
-import org.signonce.protocol.api.guarantor.RecordPage;
-import org.signonce.protocol.api.guarantor.RecordQuery;
-import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.Hash;
@@ -76,50 +70,16 @@ final class CommitteePoller {
     /** Returns whether k members serve the shard of {@code owner}. */
     CompletableFuture<Boolean> checkQuorum(Committee committee, PublicKey owner) {
         long partitionKey = PartitionKey.compute(state.networkId, committee.id(), owner);
-        return askMembers(committee, Duration.ZERO, operator -> askOffsets(operator, partitionKey, List.of()))
+        return askMembers(committee, _ -> Duration.ZERO, operator -> askOffsets(operator, partitionKey, List.of()))
                 .thenApply(results -> listValues(results).size() >= committee.threshold());
     }
 
     /** Returns the offsets of {@code lockIds} from each member that answers. */
     CompletableFuture<List<List<Long>>> fetchOffsets(Committee committee, List<Hash> lockIds) {
         long partitionKey = PartitionKey.compute(state.networkId, committee.id(), state.owner);
-        return askMembers(committee, GRACE_PERIOD, operator -> askOffsets(operator, partitionKey, lockIds))
+        // If k members have no record of a lock, no spend of it is certified, so a new lock waits for no slow member.
+        return this.<List<Long>>askMembers(committee, reports -> reports.stream().flatMap(List::stream).allMatch(offset -> offset == 0) ? Duration.ZERO : GRACE_PERIOD, operator -> askOffsets(operator, partitionKey, lockIds))
                 .thenApply(CommitteePoller::listValues);
-    }
-
-    /** Returns one probe for each of {@code ranges}. */
-    CompletableFuture<List<RangeProbe>> probeRanges(Committee committee, List<Input> ranges) {
-        return Futures.collect(ranges.stream()
-                        .gather(Gatherers.windowFixed(RecordQuery.MAX_RANGES))
-                        .map(chunk -> probeChunk(committee, chunk))
-                        .toList())
-                .thenApply(chunks -> chunks.stream().flatMap(List::stream).toList());
-    }
-
-    private CompletableFuture<List<RangeProbe>> probeChunk(Committee committee, List<Input> ranges) {
-        RecordQuery query = new RecordQuery(PartitionKey.compute(state.networkId, committee.id(), state.owner), ranges);
-        return askMembers(committee, GRACE_PERIOD, operator -> askRecords(operator, query))
-                .thenApply(results -> IntStream.range(0, ranges.size())
-                        .mapToObj(index -> new RangeProbe(
-                                committee,
-                                ranges.get(index),
-                                results.stream()
-                                        .map(result -> result.map(answers -> answers.get(index))
-                                                .orElse(RangeProbe.Answer.SILENT))
-                                        .toList()))
-                        .toList());
-    }
-
-    private CompletableFuture<CallResult<List<RangeProbe.Answer>>> askRecords(PublicKey operator, RecordQuery query) {
-        return Futures.<CallResult<List<RecordPage>>>capture(
-                        callback -> guarantors.getRecords(operator, query, TIMEOUT, callback))
-                .thenApply(result -> result.map(pages ->
-                        pages.stream().map(CommitteePoller::convertPage).toList()));
-    }
-
-    private static RangeProbe.Answer convertPage(RecordPage page) {
-        List<RecordedRange> records = page.records();
-        return new RangeProbe.Answer(records, page.hasMore() ? records.getLast().end() : Long.MAX_VALUE);
     }
 
     private CompletableFuture<CallResult<List<Long>>> askOffsets(
@@ -130,7 +90,7 @@ final class CommitteePoller {
 
     /** Completes when every member has answered or failed, or {@code gracePeriod} after k have answered. */
     private <R> CompletableFuture<List<Optional<R>>> askMembers(
-            Committee committee, Duration gracePeriod, Function<PublicKey, CompletableFuture<CallResult<R>>> question) {
+            Committee committee, Function<List<R>, Duration> gracePeriod, Function<PublicKey, CompletableFuture<CallResult<R>>> question) {
         List<Optional<R>> results = new ArrayList<>();
         List<CompletableFuture<Void>> calls = new ArrayList<>();
         CompletableFuture<Void> gracePeriodEnd = new CompletableFuture<>();
@@ -141,7 +101,7 @@ final class CommitteePoller {
                 if (result instanceof CallResult.Success<R>(R value)) {
                     results.set(index, Optional.of(value));
                     if (listValues(results).size() == committee.threshold()) {
-                        environment.schedule(gracePeriod, () -> gracePeriodEnd.complete(null));
+                        environment.schedule(gracePeriod.apply(listValues(results)), () -> gracePeriodEnd.complete(null));
                     }
                 }
             }));

@@ -53,6 +53,10 @@ public final class CommitteeSelector {
         return committees.values();
     }
 
+    List<Integer> listCommitteeIds() {
+        return List.copyOf(committees.keySet());
+    }
+
     Committee getCommittee(int committeeId) {
         return Objects.requireNonNull(committees.get(committeeId), "committee");
     }

@@ -1,5 +1,8 @@
 package org.signonce.client.wallet;
 
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.signonce.runtime.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,5 +35,21 @@ public final class Futures {
     /** Removes the wrapper that a dependent future puts around a failure. */
     public static Throwable unwrap(Throwable failure) {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    static CompletableFuture<Void> delay(Environment environment, Duration duration) {
+        CompletableFuture<Void> elapsed = new CompletableFuture<>();
+        environment.schedule(duration, () -> elapsed.complete(null));
+        return elapsed;
+    }
+
+    /** Turns an exception of {@code task} into a failed future. */
+    static <T> CompletableFuture<T> run(Supplier<CompletableFuture<T>> task) {
+        return CompletableFuture.completedFuture(null).thenCompose(_ -> task.get());
+    }
+
+    /** Completes when all of {@code futures} have, with whether any of them is true. */
+    static CompletableFuture<Boolean> matchAny(List<CompletableFuture<Boolean>> futures) {
+        return collect(futures).thenApply(results -> results.contains(true));
     }
 }

@@ -1,5 +1,6 @@
 package org.signonce.client.wallet;
 
+import java.util.Optional;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
@@ -19,7 +20,7 @@ final class HeldLock implements Encodable {
     final Hash id;
     final Lock lock;
 
-    /** Null until the lock is confirmed. */
+    /** Null until the ledger attests the lock, which for a top-up needs its confirmation. */
     @Nullable
     LockProof proof;
 
@@ -35,16 +36,22 @@ final class HeldLock implements Encodable {
     /** The unspent coins in {@link #settledRanges}, whose lowest gaps the ledger merges when there are too many. */
     long hiddenAmount;
 
-    /** Every coin below this offset was signed at least one recovery delay ago, by this device or another. */
+    /** Every coin below this offset was signed at least one release delay ago, by this device or another. */
     long overdueOffset;
 
     /** True if another device may have signed coins above {@link #nextOffset}. It is not stored. */
     boolean offsetSuspect;
 
-    /** The value of {@link #nextOffset} at {@link #observedTimeMillis}, which is the next {@link #overdueOffset}. */
+    /** The value of {@link #nextOffset} at {@link #observationTime}, which is the next {@link #overdueOffset}. */
     private long observedOffset;
 
-    private long observedTimeMillis;
+    private SigningTime observationTime = new SigningTime(0, null);
+
+    /** The ledger time at which the wallet's own top-up is confirmed, or 0 for any other lock. */
+    long confirmationTimeMillis;
+
+    /** Whether the user has asked for the reclaim, so that its amount stays in the account. */
+    boolean isWithdrawn;
 
     HeldLock(NetworkId networkId, Lock lock, boolean offsetKnown) {
         this.id = lock.computeId(networkId);
@@ -62,8 +69,10 @@ final class HeldLock implements Encodable {
             held.hiddenAmount = reader.readVarint();
             held.overdueOffset = reader.readVarint();
             held.observedOffset = reader.readVarint();
-            held.observedTimeMillis = reader.readVarint();
+            held.observationTime = SigningTime.readFrom(reader);
         }
+        held.isWithdrawn = version >= 4 ? reader.readBoolean() : held.reclaimQueued;
+        held.confirmationTimeMillis = version >= 4 ? reader.readVarint() : 0;
         return held;
     }
 
@@ -71,7 +80,8 @@ final class HeldLock implements Encodable {
     public void writeTo(ByteWriter writer) {
         writer.write(lock).writeBoolean(offsetKnown).writeOptional(proof).writeVarint(nextOffset);
         writer.write(settledRanges).writeBoolean(reclaimQueued).writeVarint(hiddenAmount);
-        writer.writeVarint(overdueOffset).writeVarint(observedOffset).writeVarint(observedTimeMillis);
+        writer.writeVarint(overdueOffset).writeVarint(observedOffset).write(observationTime);
+ writer.writeBoolean(isWithdrawn).writeVarint(confirmationTimeMillis);
     }
 
     void update(LockStatus status) {
@@ -88,18 +98,33 @@ final class HeldLock implements Encodable {
         settledRanges = settledRanges.add(input.offset(), input.end());
     }
 
-    void updateOverdueOffset(long timeMillis, long recoveryDelayMillis) {
-        if (timeMillis - observedTimeMillis >= recoveryDelayMillis) {
+    void updateOverdueOffset(ReleaseTimer timer) {
+        if (timer.isOverdue(observationTime)) {
             overdueOffset = observedOffset;
-            if (offsetKnown && nextOffset > observedOffset) {
-                observedOffset = nextOffset;
-                observedTimeMillis = timeMillis;
-            }
         }
+        if (offsetKnown && overdueOffset == observedOffset && nextOffset > observedOffset) {
+            observedOffset = nextOffset;
+            observationTime = timer.getCurrentTime();
+        }
+    }
+
+    /** Returns the start of the delay after which {@link #overdueOffset} rises, if one is running. */
+    Optional<SigningTime> findObservationTime() {
+        return observedOffset > overdueOffset ? Optional.of(observationTime) : Optional.empty();
+    }
+
+    /** Returns whether the proof is the short one, which a payment of 320 bytes needs. */
+    boolean hasSignedProof() {
+        return proof instanceof LockProof.LedgerSignature;
     }
 
     void advanceTo(long offset) {
         nextOffset = Math.max(nextOffset, Math.min(offset, lock.amount()));
+    }
+
+    /** Returns whether the wallet has moved coins into this lock, and lacks a proof that needs no confirmation. */
+    boolean isAwaitingInstantProof() {
+        return proof == null && offsetKnown && confirmationTimeMillis == 0;
     }
 
     boolean isReady() {

@@ -52,6 +52,19 @@ final class InputSelector {
         return inputs;
     }
 
+    /** Returns the inputs of spends that take up to {@code maxAmount} in all from {@code locks}, which have unsigned coins. */
+    static List<List<Input>> splitIntoSpends(List<HeldLock> locks, long maxAmount) {
+        List<List<Input>> spends = new ArrayList<>();
+        long budget = maxAmount;
+        for (List<HeldLock> group : groupByCommittee(locks)) {
+            for (int start = 0; start < group.size() && budget > 0; start += Spend.MAX_INPUTS) {
+                spends.add(takeInputs(group.subList(start, group.size()), budget));
+                budget -= sumAmounts(spends.getLast());
+            }
+        }
+        return spends;
+    }
+
     static Collection<List<HeldLock>> groupByCommittee(List<HeldLock> locks) {
         Map<Integer, List<HeldLock>> locksByCommittee = new LinkedHashMap<>();
         for (HeldLock held : locks) {

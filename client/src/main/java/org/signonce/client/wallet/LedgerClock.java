@@ -18,14 +18,22 @@ record LedgerClock(
         return new LedgerClock(reader.readVarint(), reader.readLong(), null);
     }
 
+    /** Within one batch interval, a repeated {@code timeMillis} does not set the estimate back. */
+    LedgerClock observeTime(long timeMillis, long batchIntervalMillis, Environment environment) {
+        long elapsedMillis = timeMillis == ledgerTimeMillis
+                ? Math.clamp(estimateTimeMillis(environment) - timeMillis, 0, batchIntervalMillis)
+                : 0;
+        return new LedgerClock(timeMillis, environment.getWallMillis() - elapsedMillis, environment.getMonotonicMillis() - elapsedMillis);
+    }
+
     /** Uses both clocks, because the wall clock can step back and the monotonic one stops while the device is suspended. */
     long estimateTimeMillis(Environment environment) {
         long monotonicElapsedMillis = monotonicMillis == null ? 0 : environment.getMonotonicMillis() - monotonicMillis;
         return ledgerTimeMillis + Math.max(monotonicElapsedMillis, environment.getWallMillis() - wallMillis);
     }
 
-    /** If neither clock tells the elapsed time, the recovery delay of a spend starts at the next refresh. */
-    long estimateReleaseTimeMillis(Environment environment) {
+    /** If neither clock tells the elapsed time, the release delay of a spend starts at the next refresh. */
+    long estimateSigningTimeMillis(Environment environment) {
         return monotonicMillis == null && environment.getWallMillis() < wallMillis
                 ? Long.MAX_VALUE
                 : estimateTimeMillis(environment);

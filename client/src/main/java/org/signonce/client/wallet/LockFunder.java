@@ -1,5 +1,7 @@
 package org.signonce.client.wallet;
 
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.NetworkParameters;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,18 +16,45 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.SigningKey;
 
-/** A wallet's signed ledger operations: funding locks from its account, and reclaiming them to it. */
+/** A wallet's signed ledger operations: funding locks from its account and its returns, and reclaiming them. */
 final class LockFunder {
     private final LedgerClient ledger;
     private final WalletStore store;
     private final WalletState state;
     private final SigningKey key;
 
-    LockFunder(LedgerClient ledger, WalletStore store, SigningKey key) {
-        this.ledger = ledger;
-        this.store = store;
+    private final NetworkParameters parameters;
+
+    LockFunder(WalletContext context) {
+        this.ledger = context.ledger();
+        this.store = context.store();
         this.state = store.state;
-        this.key = key;
+        this.key = context.key();
+        this.parameters = context.schedule().parameters();
+    }
+
+    /** Moves a committee's whole return balance into a lock. Another device may have moved it, which the next refresh shows. */
+    CompletableFuture<Void> lockReturns(int committeeId, long amount, LockTerms terms) {
+        SignedOperation funding =
+                ledger.signOperation(new Operation.MoveReturns(committeeId, new Payee.NewLock(terms), amount), key);
+        state.fundings.put(funding.id(), funding);
+        return store.commitState().thenCompose(_ -> submitFunding(funding)).thenAccept(_ -> {}); }
+
+    /** Moves a return balance that no committee can take to the account, from which the wallet locks it later. */
+    CompletableFuture<Void> withdrawReturns(int committeeId, long amount) {
+        return submitOperation(new Operation.MoveReturns(committeeId, new Payee.Account(state.owner), amount))
+                .thenAccept(decision -> {
+                    if (!decision.outcome().isRefusal()) {
+                        state.returnBalances.remove(committeeId);
+                        state.relockAmount += amount;
+                        state.relockTimeMillis = parameters.getBatchTimeMillis(decision.height() + 1);
+                        store.saveCheckpoint();
+                    }
+                });
+    }
+
+    CompletableFuture<Decision> submitOperation(Operation operation) {
+        return Futures.call(callback -> ledger.submitOperation(ledger.signOperation(operation, key), callback));
     }
 
     /** Logs the operation first, so that a retry after a crash or timeout cannot fund a second lock. */
@@ -74,8 +103,10 @@ final class LockFunder {
                         outcome == Outcome.INSUFFICIENT_FUNDS
                                 ? WalletException.Code.INSUFFICIENT_FUNDS
                                 : WalletException.Code.REFUSED,
-                        "the ledger refused to lock amount=%d of available account balance=%d: %s"
-                                .formatted(getLock(funding).amount(), state.accountBalance, outcome.getExternalName()));
+                        outcome == Outcome.INSUFFICIENT_FUNDS
+                                ? "the account has %d available, which is less than %d; pay into the account first"
+                                        .formatted(state.accountBalance, getLock(funding).amount())
+                                : "the ledger refused to lock amount=%d: %s".formatted(getLock(funding).amount(), outcome.getExternalName()));
             }
             return getLock(funding);
         });
@@ -109,12 +140,22 @@ final class LockFunder {
                 .thenApply(decision -> {
                     if (state.fundings.remove(funding.id()) != null
                             && !decision.outcome().isRefusal()) {
-                        Lock lock = getLock(funding);
-                        state.addLock(lock, true);
-                        state.accountBalance = Math.max(0, state.accountBalance - lock.amount());
+                        applyFunding(funding, decision.height());
                     }
                     store.saveCheckpoint();
                     return decision.outcome();
                 });
+    }
+
+    private void applyFunding(SignedOperation funding, long height) {
+        Lock lock = getLock(funding);
+        HeldLock held = state.addLock(lock, true);
+        if (funding.operation() instanceof Operation.MoveReturns move) {
+            state.returnBalances.remove(move.committeeId());
+            return;
+        }
+        held.confirmationTimeMillis = parameters.getBatchTimeMillis(height + parameters.confirmationDepth() - 1);
+        state.debitAccount(lock.amount());
+        store.recordLock(HistoryEntry.Kind.TOP_UP, lock);
     }
 }

@@ -7,7 +7,7 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** The ledger times at which a wallet acts on a lock, derived from the network's margins. */
 record LockSchedule(NetworkParameters parameters) {
-    private static final long MIN_RECOVERY_DELAY_MILLIS = 10_000;
+    private static final long MIN_RETENTION_MILLIS = 10_000;
     private static final long MAX_IDLE_INTERVAL_MILLIS = 300_000;
 
     LockTerms createTerms(PublicKey owner, int committeeId, long timeMillis) {
@@ -28,9 +28,8 @@ record LockSchedule(NetworkParameters parameters) {
         return getSpendableMillis(lock, timeMillis) <= getRenewalStepMillis();
     }
 
-    /** Returns how long a terminal and its gateway have to settle a payment before the wallet spends its range. */
-    long getRecoveryDelayMillis() {
-        return Math.max(MIN_RECOVERY_DELAY_MILLIS, parameters.getSettlementMarginMillis());
+    /** Returns how long the wallet keeps a finished payment, so that a retry of its invoice gets the same bytes. */
+ long getRetentionMillis() { return Math.max(MIN_RETENTION_MILLIS, parameters.getSettlementMarginMillis());
     }
 
     long getIdleIntervalMillis() {

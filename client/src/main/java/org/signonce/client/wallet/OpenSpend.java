@@ -1,51 +1,75 @@
 package org.signonce.client.wallet;
 
-import java.util.List;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
-import org.signonce.protocol.codec.ByteWriter;
+import java.util.List;
 import org.signonce.protocol.codec.Encodable;
-
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.Spend;
 /**
  * A spend that the wallet has signed and that it still tracks. Signatures are deterministic, so signing it again yields
  * the same bytes.
- *
- * @param releaseTimeMillis the estimated ledger time at which it was signed
  */
-record OpenSpend(Spend spend, Kind kind, long releaseTimeMillis) implements Encodable {
-    /** The encoding of a kind is its index here. */
-    private static final List<Kind> KINDS = List.of(Kind.PAYMENT, Kind.TRANSFER, Kind.UNDECIDED_TRANSFER);
+final class OpenSpend implements Encodable {
+    private static final List<Kind> KINDS = List.of(Kind.values());
 
+    /** The order is the disk format. */
     enum Kind {
         /** A terminal submits it. */
         PAYMENT,
         /** The wallet submits it. */
         TRANSFER,
         /** No longer submitted, but an earlier attempt may still settle. Its coins are recovered like a payment's. */
-        UNDECIDED_TRANSFER
+        UNDECIDED_TRANSFER,
+        /** A spend to the owner that the ledger has voided. */
+        VOIDED_TRANSFER
+    }
+
+    final Spend spend;
+    Kind kind;
+    SigningTime signingTime;
+
+    /** Whether a gateway has accepted this transfer. It is not stored. */
+    boolean isAccepted;
+
+    /** Whether a refresh has found that this spend did not settle. It is not stored. */
+    boolean hasFailed;
+
+    OpenSpend(Spend spend, Kind kind, SigningTime signingTime) {
+        this.spend = spend;
+        this.kind = kind;
+        this.signingTime = signingTime;
     }
 
     static OpenSpend readFrom(ByteReader reader) {
         return new OpenSpend(
                 Spend.readFrom(reader),
                 KINDS.get(reader.readBoundedInt("spend kind", KINDS.size() - 1)),
-                reader.readVarint());
+                SigningTime.readFrom(reader));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.write(spend).writeVarint(KINDS.indexOf(kind)).writeVarint(releaseTimeMillis);
+        writer.write(spend).writeVarint(KINDS.indexOf(kind)).write(signingTime);
     }
 
     boolean isActiveTransfer() {
         return kind == Kind.TRANSFER;
     }
 
-    boolean isOverdue(LockSchedule schedule, long timeMillis) {
-        return timeMillis - releaseTimeMillis >= schedule.getRecoveryDelayMillis();
-    }
-
     boolean paysOwner() {
         return spend.payee().key().equals(spend.owner());
+    }
+
+    /** Stops the submission of a transfer. */
+    void abandonTransfer() {
+        kind = isActiveTransfer() ? Kind.UNDECIDED_TRANSFER : kind;
+    }
+
+    RecoveryPlanner.Role getRole() {
+        return switch (kind) {
+            case PAYMENT -> RecoveryPlanner.Role.TAP;
+            case TRANSFER -> paysOwner() ? RecoveryPlanner.Role.OWN_TRANSFER : RecoveryPlanner.Role.PENDING_TRANSFER;
+            case UNDECIDED_TRANSFER, VOIDED_TRANSFER -> paysOwner() ? RecoveryPlanner.Role.OWN_TRANSFER : RecoveryPlanner.Role.REFUSED_TRANSFER;
+        };
     }
 }

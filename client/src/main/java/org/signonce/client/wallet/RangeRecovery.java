@@ -1,157 +1,179 @@
 package org.signonce.client.wallet;
 
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.protocol.api.ledger.Operation;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import org.signonce.client.dispatch.GatewayRouter;
+import java.util.stream.Stream;
+import java.util.Set;
+import org.signonce.runtime.Backoff;
+import org.signonce.protocol.PartitionKey;
+import org.signonce.runtime.Environment;
+import java.util.HashSet;
+import org.signonce.client.ledger.LedgerClient;
+import java.util.List;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.Spend;
-
-/**
- * Returns to the account the coins that were signed and have not settled in time. A reversed spend is completed, and
- * other coins are spent to the owner if k operators are clear of them. Two spends of one range could split the votes and
- * strand it, so everything else waits.
- */
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.protocol.api.ledger.Decision;
+/** Carries out the plans of {@link RecoveryPlanner}: it has the coins released that were signed and did not settle in time. */
 final class RangeRecovery {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_GATEWAYS = 2;
+    private static final int MAX_ORDERS_IN_FLIGHT = 128;
+
+    private final Environment environment;
     private final WalletStore store;
     private final WalletState state;
     private final LockSchedule schedule;
-    private final SpendSigner signer;
-    private final LedgerReader reader;
-    private final CommitteeSelector committees;
-    private final CommitteePoller poller;
+    private final ReleaseTimer timer;
+    private final LedgerClient ledger;
+    private final GatewayRouter router;
+    private final GatewayClient gateways;
+    private final SigningKey key;
+    private final Backoff backoff;
+    private final Set<Input> orderedRanges = new HashSet<>();
 
-    /**
-     * The overdue coins of one spend.
-     *
-     * @param spend null for the coins of a lock that a lost log, or another device, has signed
-     */
-    private record Candidate(@Nullable Spend spend, List<Input> ranges) {}
+    /** The monotonic time at which background maintenance orders the waiting ranges again. */
+    private long retryMillis;
 
-    private record ProbedCandidate(Candidate candidate, List<RangeProbe> probes) {}
-
-    RangeRecovery(
-            WalletStore store,
-            LockSchedule schedule,
-            SpendSigner signer,
-            LedgerReader reader,
-            CommitteeSelector committees,
-            CommitteePoller poller) {
-        this.store = store;
+    RangeRecovery(WalletContext context, ReleaseTimer timer, GatewayRouter router) {
+        this.environment = context.environment();
+        this.store = context.store();
         this.state = store.state;
-        this.schedule = schedule;
-        this.signer = signer;
-        this.reader = reader;
-        this.committees = committees;
-        this.poller = poller;
+        this.schedule = context.schedule();
+        this.ledger = context.ledger();
+        this.key = context.key();
+        this.timer = timer;
+        this.router = router;
+        this.gateways = new GatewayClient(environment);
+        this.backoff = new Backoff(
+                Duration.ofSeconds(1),
+                Duration.ofMillis(Math.max(2_000, schedule.parameters().batchIntervalMillis())),
+                environment.getRandom());
+        this.retryMillis = environment.getMonotonicMillis();
     }
 
-    /**
-     * Logs the recovery spends, and returns the reversed spends that a gateway has to complete. The ledger is asked after
-     * the operators, which leaves a late reversal the least time to race a recovery spend.
-     */
-    CompletableFuture<List<Spend>> recoverRanges() {
-        List<Candidate> candidates = listCandidates();
-        List<Spend> spends = new ArrayList<>();
-        for (Candidate candidate : candidates) {
-            if (candidate.spend() != null) {
-                spends.add(candidate.spend());
-            }
+    /** Returns whether coins may have returned. Without {@code repeatsAll}, waiting ranges are ordered with a backoff. */
+    CompletableFuture<Boolean> recoverRanges(boolean repeatsAll) {
+        List<OpenSpend> spends = List.copyOf(state.openSpends.values());
+        return voidSpends(planRecovery().voidIndexes().stream().map(spends::get).toList())
+                .thenCompose(_ -> releaseRanges(planRecovery().orders(), repeatsAll));
+    }
+
+    /** Returns the time until {@link #recoverRanges} has more to do, or {@link Long#MAX_VALUE}. */
+    long getNextDelayMillis() {
+        long delayMillis = Stream.concat(
+                        state.openSpends.values().stream()
+                                .filter(open -> !state.isFullyConsumed(open.spend))
+                                .map(open -> open.signingTime),
+                        state.locks.values().stream().flatMap(held -> held.findObservationTime().stream()))
+                .mapToLong(timer::getRemainingMillis)
+                .filter(remainingMillis -> remainingMillis > 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        RecoveryPlanner.Plan plan = planRecovery();
+        Set<Input> attempted = new HashSet<>(state.waitingRanges.keySet());
+        attempted.addAll(orderedRanges);
+        if (!attempted.containsAll(plan.orders()) || state.locks.values().stream().anyMatch(held -> held.findObservationTime().filter(timer::isOverdue).isPresent())) {
+            return Math.min(delayMillis, 250);
         }
-        return probeCandidates(candidates)
-                .thenCompose(probed ->
-                        reader.fetchReversedSpends(spends).thenApply(reversed -> applyProbes(probed, reversed)));
+        return plan.voidIndexes().isEmpty() && plan.orders().isEmpty()
+                ? delayMillis
+                : Math.min(delayMillis, Math.max(1_000, retryMillis - environment.getMonotonicMillis()));
     }
 
-    private List<Candidate> listCandidates() {
+    private RecoveryPlanner.Plan planRecovery() {
         long timeMillis = store.clock.ledgerTimeMillis();
-        CoinSet assigned = CoinSet.ofSettledCoins(state);
-        List<Spend> overdueSpends = new ArrayList<>();
-        for (OpenSpend open : state.openSpends.values()) {
-            if (!open.isActiveTransfer() && open.isOverdue(schedule, timeMillis)) {
-                overdueSpends.add(open.spend());
-            } else if (!signer.isRecovery(open.spend())) {
-                assigned.addAll(open.spend().inputs());
-            }
-        }
-        List<Candidate> candidates = new ArrayList<>();
-        overdueSpends.forEach(
-                spend -> candidates.add(new Candidate(spend, assigned.addAll(state.listHeldInputs(spend)))));
-        for (HeldLock held : state.locks.values()) {
-            if (held.isReady() && schedule.isSpendable(held.lock, timeMillis)) {
-                candidates.add(new Candidate(null, assigned.addPrefix(held.id, held.overdueOffset)));
-            }
-        }
-        candidates.removeIf(candidate -> candidate.ranges().isEmpty());
-        return candidates;
+        return RecoveryPlanner.planRecovery(
+                state.locks.values().stream()
+                        .filter(HeldLock::isReady)
+                        .map(held -> new RecoveryPlanner.LiveLock(
+                                held.id, held.settledRanges, held.overdueOffset, !schedule.isSpendable(held.lock, timeMillis)))
+                        .toList(),
+                state.openSpends.values().stream()
+                        .map(open -> new RecoveryPlanner.KnownSpend(
+                                open.getRole(), open.spend.inputs(), timer.isOverdue(open.signingTime),
+                                open.kind == OpenSpend.Kind.VOIDED_TRANSFER))
+                        .toList());
     }
 
-    private CompletableFuture<List<ProbedCandidate>> probeCandidates(List<Candidate> candidates) {
-        Map<Integer, List<Candidate>> candidatesByCommittee = candidates.stream()
-                .collect(Collectors.groupingBy(
-                        candidate -> state.getLock(candidate.ranges().getFirst())
-                                .lock
-                                .committeeId(),
-                        TreeMap::new,
-                        Collectors.toList()));
-        List<ProbedCandidate> probed = new ArrayList<>();
-        List<CompletableFuture<Void>> queries = new ArrayList<>();
-        candidatesByCommittee.forEach((committeeId, group) -> queries.add(poller.probeRanges(
-                        committees.getCommittee(committeeId),
-                        group.stream()
-                                .flatMap(candidate -> candidate.ranges().stream())
-                                .toList())
-                .thenAccept(probes -> {
-                    Iterator<RangeProbe> iterator = probes.iterator();
-                    group.forEach(candidate -> probed.add(new ProbedCandidate(
-                            candidate,
-                            candidate.ranges().stream()
-                                    .map(_ -> iterator.next())
-                                    .toList())));
-                })));
-        return Futures.collect(queries).thenApply(_ -> probed);
+    /** A refusal means that the certificate came first, which the next refresh shows. */
+    private CompletableFuture<Void> voidSpends(List<OpenSpend> spends) {
+        List<SignedOperation> voids = spends.stream()
+                .map(open -> ledger.signOperation(new Operation.Reverse(open.spend), key))
+                .toList();
+        return Futures.<List<Decision>>call(callback -> ledger.submitOperations(voids, callback))
+                .thenAccept(decisions -> {
+                    for (int index = 0; index < spends.size(); index++) {
+                        if (decisions.get(index).outcome() == Outcome.VOIDED) {
+                            spends.get(index).kind = OpenSpend.Kind.VOIDED_TRANSFER;
+                        }
+                    }
+                    store.saveCheckpoint();
+                });
     }
 
-    private List<Spend> applyProbes(List<ProbedCandidate> probed, Set<Spend> reversedSpends) {
-        // An unsettled recovery spend is sent again only if this round derives it again.
-        state.openSpends.values().removeIf(open -> signer.isRecovery(open.spend()) && !state.isConsumed(open.spend()));
-        List<Spend> spendsToComplete = new ArrayList<>();
-        List<WaitingRange> waitingRanges = new ArrayList<>();
-        for (ProbedCandidate entry : probed) {
-            Spend spend = entry.candidate().spend();
-            boolean canSettle = spend != null
-                    && entry.candidate().ranges().equals(spend.inputs())
-                    && RangeProbe.canCertify(entry.probes(), spend.id());
-            if (spend != null && canSettle && reversedSpends.contains(spend)) {
-                spendsToComplete.add(spend);
-                spend.inputs()
-                        .forEach(input ->
-                                waitingRanges.add(new WaitingRange(input, WaitingRange.Reason.COMPLETING_REVERSAL)));
-            } else {
-                for (RangeProbe probe : entry.probes()) {
-                    RangeProbe refined = spend == null || canSettle ? probe : probe.excludeSpend(spend.id());
-                    waitingRanges.addAll(recoverRange(refined));
+    private CompletableFuture<Boolean> releaseRanges(List<Input> overdueRanges, boolean repeatsAll) {
+        state.waitingRanges.keySet().retainAll(new HashSet<>(overdueRanges));
+        boolean isRetryDue = repeatsAll || environment.getMonotonicMillis() >= retryMillis;
+        // New ranges come first, and then those that have waited longest since their last attempt.
+        List<Input> ranges = Stream.concat(
+                        overdueRanges.stream().filter(range -> !state.waitingRanges.containsKey(range)),
+                        state.waitingRanges.keySet().stream().filter(_ -> isRetryDue))
+                .filter(range -> !orderedRanges.contains(range))
+                .limit(MAX_ORDERS_IN_FLIGHT - (long) orderedRanges.size())
+                .toList();
+        if (ranges.stream().anyMatch(range -> !state.waitingRanges.containsKey(range))) {
+            backoff.reset();
+        }
+        orderedRanges.addAll(ranges);
+        List<ReleaseOrder> orders = ranges.stream()
+                .map(range -> ReleaseOrder.sign(
+                        state.networkId, state.getLock(range).getProvenLock(), range.offset(), range.amount(), key))
+                .toList();
+        store.saveCheckpoint();
+        return store.awaitDurable().thenCompose(_ -> sendOrders(orders, List.of())).thenApply(_ -> {
+            ranges.forEach(orderedRanges::remove);
+            if (!ranges.isEmpty()) {
+                retryMillis = environment.getMonotonicMillis() + backoff.nextDelay().toMillis();
+            }
+            return ranges.stream().anyMatch(range -> state.waitingRanges.get(range) != WaitingRange.Reason.NO_QUORUM);
+        });
+    }
+
+    private CompletableFuture<Void> sendOrders(List<ReleaseOrder> orders, List<Endpoint> failedGateways) {
+        Endpoint gateway = orders.isEmpty() || failedGateways.size() == MAX_GATEWAYS
+                ? null
+                : router.selectGateway(PartitionKey.compute(state.networkId, orders.getFirst().lock().lock().committeeId(), state.owner), failedGateways);
+        if (gateway == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<CompletableFuture<ReleaseOutcome>> outcomes =
+                orders.stream().map(_ -> new CompletableFuture<ReleaseOutcome>()).toList();
+        gateways.releaseCoins(gateway, orders, TIMEOUT, (index, outcome) -> outcomes.get(index).complete(outcome));
+        return Futures.collect(outcomes).thenCompose(answers -> {
+            List<ReleaseOrder> unanswered = new ArrayList<>();
+            for (int index = 0; index < orders.size(); index++) {
+                recordOutcome(orders.get(index).range(), answers.get(index));
+                if (answers.get(index) == ReleaseOutcome.UNAVAILABLE) {
+                    unanswered.add(orders.get(index));
                 }
             }
-        }
-        state.waitingRanges = waitingRanges;
-        store.saveCheckpoint();
-        return spendsToComplete;
+            store.saveCheckpoint();
+            return sendOrders(unanswered, Stream.concat(failedGateways.stream(), Stream.of(gateway)).toList());
+        });
     }
 
-    private List<WaitingRange> recoverRange(RangeProbe probe) {
-        HeldLock held = state.getLock(probe.range());
-        if (!schedule.isSpendable(held.lock, store.clock.ledgerTimeMillis())) {
-            return List.of();
-        }
-        RangeProbe.Plan plan = probe.excludeOverlaps(held.settledRanges)
-                .planRecovery(range -> signer.deriveRecovery(range).id());
-        plan.recoveries().forEach(signer::createRecovery);
-        return plan.waitingRanges();
+    /** Only the ledger says where coins are, so even a consumed range stays listed until a refresh confirms that. */
+    private void recordOutcome(Input range, ReleaseOutcome outcome) {
+        state.waitingRanges.putLast(range, switch (outcome) {
+            case CONSUMED, HELD, LOCK_CLOSED -> WaitingRange.Reason.HELD_BY_OPERATORS;
+            case UNAVAILABLE, INVALID -> WaitingRange.Reason.NO_QUORUM;
+        });
     }
 }

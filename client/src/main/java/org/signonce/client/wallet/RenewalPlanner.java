@@ -1,5 +1,8 @@
 package org.signonce.client.wallet;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import org.signonce.protocol.Input;
@@ -8,12 +11,15 @@ import org.signonce.protocol.Spend;
 
 /**
  * Decides which coins move into a new lock: those of locks that near their end, whose committee is retired or
- * compromised, or that are too many for one spend. Moving coins cannot pay until the new lock is confirmed, so each step
- * leaves at least half of the wallet's funds spendable.
+ * compromised, or that one spend could soon not take together. Moving coins cannot pay until the ledger attests the new lock,
+ * and the device may go offline before that, so each step leaves at least half of the wallet's funds spendable.
  */
 final class RenewalPlanner {
-    /** The largest locks, which a merge leaves alone. One spend can take them, the merged lock and one more. */
-    private static final int UNMERGED_LOCK_COUNT = Spend.MAX_INPUTS - 2;
+    /** Leaves a spend room for two locks that arrive during the merge. */
+    private static final int MAX_LOCK_COUNT = Spend.MAX_INPUTS - 2;
+
+    /** The largest locks, which a merge leaves alone. */
+    private static final int UNMERGED_LOCK_COUNT = 2;
 
     private final WalletState state;
     private final LockSchedule schedule;
@@ -40,7 +46,12 @@ final class RenewalPlanner {
                 (moves ? moving : staying).add(held);
             }
         }
-        if (staying.size() > Spend.MAX_INPUTS) {
+        if (InputSelector.groupByCommittee(staying).size() > 1) {
+            Predicate<HeldLock> isElsewhere = held -> held.lock.committeeId() != targetCommitteeId;
+            moving.addAll(staying.stream().filter(isElsewhere).toList());
+            staying.removeIf(isElsewhere);
+        }
+        if (staying.size() > MAX_LOCK_COUNT) {
             staying.sort(InputSelector.LARGEST_FIRST);
             List<HeldLock> smallest = staying.subList(UNMERGED_LOCK_COUNT, staying.size());
             moving.addAll(smallest);
@@ -51,22 +62,27 @@ final class RenewalPlanner {
         long urgentAmount = InputSelector.sumUnsigned(moving.stream()
                 .filter(held -> schedule.isLastRenewalStep(held.lock, timeMillis))
                 .toList());
-        long budget = Math.max(urgentAmount, isStepInProgress() ? 0 : Math.ceilDiv(totalAmount, 2));
-        List<List<Input>> renewals = new ArrayList<>();
-        for (List<HeldLock> locks : InputSelector.groupByCommittee(moving)) {
-            for (int start = 0; start < locks.size() && budget > 0; start += Spend.MAX_INPUTS) {
-                List<Input> inputs = InputSelector.takeInputs(locks.subList(start, locks.size()), budget);
-                budget -= InputSelector.sumAmounts(inputs);
-                renewals.add(inputs);
-            }
-        }
-        return renewals;
+        Set<Integer> busyIds = findBusyCommittees(timeMillis);
+        moving.removeIf(held -> busyIds.contains(held.lock.committeeId()) && !schedule.isLastRenewalStep(held.lock, timeMillis));
+        return InputSelector.splitIntoSpends(moving, Math.max(urgentAmount, Math.ceilDiv(totalAmount, 2)));
     }
 
-    /** Counts only the wallet's own new locks, so that a stranger cannot delay a renewal by sending it locks. */
-    private boolean isStepInProgress() {
-        return state.locks.values().stream().anyMatch(held -> held.proof == null && held.offsetKnown)
-                || state.listActiveTransfers().stream()
-                        .anyMatch(open -> open.paysOwner() && open.spend().getPayeeLock() != null);
+    /**
+     * Returns the committees whose last step is unfinished. Only the wallet's own moves count, so that a stranger cannot delay a
+     * renewal by sending it locks.
+     */
+    private Set<Integer> findBusyCommittees(long timeMillis) {
+        boolean awaitsProof = state.locks.values().stream().anyMatch(HeldLock::isAwaitingInstantProof);
+        Set<Integer> busyIds = new HashSet<>();
+        state.locks.values().stream().filter(_ -> awaitsProof).forEach(held -> busyIds.add(held.lock.committeeId()));
+        for (OpenSpend open : state.openSpends.values()) {
+            if (open.getRole() == RecoveryPlanner.Role.OWN_TRANSFER
+                    && !state.isConsumed(open.spend)
+                    && state.waitingRanges.get(open.spend.inputs().getFirst()) != WaitingRange.Reason.HELD_BY_OPERATORS
+                    && open.spend.inputs().stream().allMatch(input -> schedule.isSpendable(state.getLock(input).lock, timeMillis))) {
+                busyIds.add(open.spend.committeeId());
+            }
+        }
+        return busyIds;
     }
 }

@@ -1,5 +1,6 @@
 package org.signonce.client.wallet;
 
+import org.signonce.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.Input;
@@ -15,7 +16,7 @@ import org.signonce.runtime.Environment;
 
 /** Creates a wallet's spends. No signature leaves this class before the spend's offsets are durable. */
 final class SpendSigner {
-    private static final Domain RECOVERY_DOMAIN = new Domain("wallet/recovery");
+    private static final Domain REQUEST_DOMAIN = new Domain("wallet/request");
 
     private final Environment environment;
     private final WalletStore store;
@@ -33,39 +34,23 @@ final class SpendSigner {
     }
 
     /** Logs a spend that the wallet submits. */
-    Spend createTransfer(List<Input> inputs, Payee payee) {
-        return createSpend(inputs, payee, PaymentId.createRandom(0, environment.getRandom()), OpenSpend.Kind.TRANSFER);
+    Spend createTransfer(List<Input> inputs, Payee payee, PaymentId paymentId) {
+        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.TRANSFER);
     }
 
-    /** Like {@link #createTransfer}. One checkpoint holds both the spend and its request, so a crash cannot separate them. */
-    Spend createRequestedTransfer(List<Input> inputs, Payee payee, String requestKey) {
-        Spend spend = buildSpend(inputs, payee, PaymentId.createRandom(0, environment.getRandom()));
-        store.state.addSpend(createOpenSpend(spend, OpenSpend.Kind.TRANSFER));
-        store.state.requests.addRequest(requestKey, new RequestTable.Request(spend, null, false));
-        store.saveCheckpoint();
-        return spend;
+    PaymentId createPaymentId() {
+        return PaymentId.createRandom(0, environment.getRandom());
     }
 
-    /** Logs the spend of {@code range} to the owner's account. */
-    void createRecovery(Input range) {
-        store.appendSpend(createOpenSpend(deriveRecovery(range), OpenSpend.Kind.TRANSFER));
-    }
-
-    /** Depends only on the key and {@code range}, so retries, other devices and restores never sign competing ones. */
-    Spend deriveRecovery(Input range) {
-        Hash nonce = store.state.networkId.hash(RECOVERY_DOMAIN, range);
-        return buildSpend(
-                List.of(range), new Payee.Account(store.state.owner), new PaymentId(0, nonce.word0(), nonce.word1()));
-    }
-
-    /** Returns false for the recovery spends of the first release, which no probe can derive again. */
-    boolean isRecovery(Spend spend) {
-        return store.state.holdsLocks(spend)
-                && spend.equals(deriveRecovery(spend.inputs().getFirst()));
+    /** A transfer with this ID is the record of its own request. The secret key keeps others from guessing {@code requestKey}. */
+    PaymentId derivePaymentId(String requestKey) {
+        Hash nonce = store.state.networkId.hash(
+                REQUEST_DOMAIN, new ByteWriter().writeRaw(key.exportSeed()).writeString(requestKey));
+        return new PaymentId(0, nonce.word0(), nonce.word1());
     }
 
     /** Returns the same bytes on every call for a logged spend whose locks the wallet still holds. */
-    CompletableFuture<Payment> release(Spend spend) {
+    CompletableFuture<Payment> signPayment(Spend spend) {
         List<ProvenLock> locks = spend.inputs().stream()
                 .map(input -> store.state.getLock(input).getProvenLock())
                 .toList();
@@ -76,19 +61,18 @@ final class SpendSigner {
         return store.clock.estimateTimeMillis(environment);
     }
 
-    private OpenSpend createOpenSpend(Spend spend, OpenSpend.Kind kind) {
-        return new OpenSpend(spend, kind, store.clock.estimateReleaseTimeMillis(environment));
+    /** Starts the release delay of a payment again, because its bytes go to a terminal again. */
+    CompletableFuture<Payment> repeatPayment(OpenSpend open) {
+        open.signingTime = new SigningTime(open.signingTime.ledgerTimeMillis(), environment.getMonotonicMillis());
+        return signPayment(open.spend);
     }
 
     private Spend createSpend(List<Input> inputs, Payee payee, PaymentId paymentId, OpenSpend.Kind kind) {
-        Spend spend = buildSpend(inputs, payee, paymentId);
-        store.appendSpend(createOpenSpend(spend, kind));
-        return spend;
-    }
-
-    private Spend buildSpend(List<Input> inputs, Payee payee, PaymentId paymentId) {
         WalletState state = store.state;
         int committeeId = state.getLock(inputs.getFirst()).lock.committeeId();
-        return new Spend(state.networkId, state.owner, committeeId, inputs, payee, paymentId);
+        Spend spend = new Spend(state.networkId, state.owner, committeeId, inputs, payee, paymentId);
+        var time = new SigningTime(store.clock.estimateSigningTimeMillis(environment), environment.getMonotonicMillis());
+        store.appendSpend(new OpenSpend(spend, kind, time));
+        return spend;
     }
 }

@@ -9,8 +9,7 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 /**
  * A payment to another wallet.
  *
- * @param isAccepted false while the transfer is pending. The wallet keeps submitting it, so only a call with the same request
- *     ID may repeat it.
+ * @param isAccepted false while the transfer is pending. The wallet keeps submitting it; repeat the call for the outcome.
  * @param certificate the proof for the recipient. It is null while the transfer is pending, and if a repeated call finds
  *     the transfer on the ledger.
  */

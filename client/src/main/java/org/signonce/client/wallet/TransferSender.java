@@ -47,10 +47,9 @@ final class TransferSender {
             return running;
         }
         Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2), environment.getRandom());
-        CompletableFuture<PaymentOutcome> outcome = signer.release(spend)
+        CompletableFuture<PaymentOutcome> outcome = signer.signPayment(spend)
                 .thenCompose(payment -> Futures.<Answer>capture(callback -> attemptSend(payment, backoff, 0, callback)))
-                .thenApply(
-                        answer -> finishSend(spend, answer.outcome(), firstSubmission && answer.attemptIndex() == 0));
+                .thenCompose(answer -> finishSend(spend, answer.outcome(), firstSubmission && answer.attemptIndex() == 0));
         outcomeBySpend.put(spend, outcome);
         return outcome;
     }
@@ -62,8 +61,7 @@ final class TransferSender {
             RefusalCode refusal = outcome.refusal();
             if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
                 callback.accept(new Answer(outcome, attemptIndex));
-            } else if (attemptIndex + 1 == MAX_ATTEMPTS || signer.isRecovery(payment.spend())) {
-                // Every attempt of a recovery spend needs a fresh probe, because its tap may have been reversed since.
+            } else if (attemptIndex + 1 == MAX_ATTEMPTS) {
                 callback.accept(new Answer(PaymentOutcome.PENDING, attemptIndex));
             } else {
                 environment.schedule(
@@ -72,13 +70,19 @@ final class TransferSender {
         });
     }
 
-    private PaymentOutcome finishSend(Spend spend, PaymentOutcome outcome, boolean onlyAttempt) {
+    /** A refusal is reported only once a restart cannot submit the spend again. */
+    private CompletableFuture<PaymentOutcome> finishSend(Spend spend, PaymentOutcome outcome, boolean onlyAttempt) {
         outcomeBySpend.remove(spend);
+        OpenSpend open = store.state.openSpends.get(spend.paymentId());
         if (outcome.refusal() == null) {
-            return outcome;
+            if (open != null) {
+                open.isAccepted |= outcome.isAccepted();
+            }
+            return CompletableFuture.completedFuture(outcome);
         }
-        store.state.abandonTransfer(spend);
-        store.saveCheckpoint();
-        return onlyAttempt ? outcome : PaymentOutcome.PENDING;
+        if (open != null) {
+            open.abandonTransfer();
+        }
+        return store.commitState().thenApply(_ -> onlyAttempt ? outcome : PaymentOutcome.PENDING);
     }
 }

@@ -1,97 +1,158 @@
 package org.signonce.client.wallet;
 
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.Arguments;
-import org.signonce.protocol.Input;
-import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payee;
-import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.protocol.crypto.PublicKey;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.List;
+import java.util.function.Function;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.PaymentId;
+/** Pays other wallets, at most once for each request. */
+final class TransferService {
+    /** Bounds the transfers that the wallet has not seen on the ledger. */
+    private static final int MAX_OPEN_SPENDS = 90_000;
 
-/** Pays other wallets, at most once for each request key. */
-record TransferService(
-        WalletStore store,
-        LockSchedule schedule,
-        SpendSigner signer,
-        LedgerReader reader,
-        CommitteeFinder finder,
-        TransferSender sender,
-        LongFunction<List<Input>> inputSelector,
-        Supplier<CompletableFuture<Balance>> refresher) {
+    private static final long RESUME_PERIOD_MILLIS = 3_600_000;
 
-    CompletableFuture<Transfer> send(PublicKey recipient, long amount, @Nullable String requestKey) {
-        Arguments.requirePositive("amount", amount);
-        recipient.requireValidPoint();
+    private final WalletStore store;
+    private final WalletState state;
+    private final LockSchedule schedule;
+    private final SpendSigner signer;
+    private final WalletRefresher refresher;
+    private final CommitteeFinder finder;
+    private final TransferSender sender;
+    private final SpendableFunds funds;
+
+    TransferService(WalletContext context, SpendSigner signer, WalletRefresher refresher, CommitteeFinder finder, TransferSender sender, SpendableFunds funds) {
+        this.store = context.store();
+        this.state = store.state;
+        this.schedule = context.schedule();
+        this.signer = signer;
+        this.refresher = refresher;
+        this.finder = finder;
+        this.sender = sender;
+        this.funds = funds;
+    }
+
+    CompletableFuture<Transfer> send(Payout payout, String requestKey) { return sendOnce(payout, signer.derivePaymentId(requestKey), requestKey);
+    }
+
+    /** If the last such call had no final result, and was at most an hour ago, this one resumes its transfer. */
+    CompletableFuture<Transfer> sendOrResume(PublicKey recipient, long amount) {
+        Payout payout = new Payout(recipient, amount);
+        String requestKey = "recipient=" + recipient + " amount=" + amount;
+        RequestTable.Request request = state.requests.findRequest(requestKey);
+        Spend earlier = request == null ? null : request.transfer();
+        PaymentId paymentId = earlier != null && isResumable(earlier) ? earlier.paymentId() : signer.createPaymentId();
+        CompletableFuture<Transfer> result = sendOnce(payout, paymentId, requestKey);
+        return result.handle((transfer, failure) -> {
+                    if (failure == null && !transfer.isAccepted()) {
+                        state.requests.addRequest(requestKey, new RequestTable.Request(transfer.spend(), null, false));
+                    } else if (earlier != null && (failure == null || Futures.unwrap(failure) instanceof WalletException)) {
+                        state.requests.removeRequest(requestKey);
+                    } else {
+                        return result;
+                    }
+                    return store.commitState().thenCompose(_ -> result);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    /** Sends every unsigned coin of the spendable locks to {@code recipient}. */
+    CompletableFuture<List<Transfer>> sendEverything(PublicKey recipient) {
+        if (funds.listWholeLockInputs().isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return finder.requireCommittee(recipient, _ -> false)
+                .thenCompose(committeeId -> Futures.collect(funds.listWholeLockInputs().stream()
+                        .map(inputs -> startTransfer(
+                                inputs, recipient, signer.createPaymentId(), committeeId, store.clock.ledgerTimeMillis()))
+                        .toList()));
+    }
+
+    private boolean isResumable(Spend spend) {
+        long sentMillis = Objects.requireNonNull(spend.getPayeeLock(), "lock of a transfer").fallbackTimeMillis()
+                - schedule.parameters().lockLifetimeMillis();
+        return state.openSpends.containsKey(spend.paymentId())
+                || store.clock.ledgerTimeMillis() - sentMillis <= RESUME_PERIOD_MILLIS;
+    }
+
+    private CompletableFuture<Transfer> sendOnce(Payout payout, PaymentId paymentId, String requestKey) {
+        PublicKey recipient = payout.recipient();
+        long amount = payout.amount();
         // The second lookup finds a concurrent call with the same key.
-        return repeatTransfer(recipient, amount, requestKey)
-                .orElseGet(() -> reader.tryReadRegistryAndTime()
-                        .thenCompose(timeMillis -> finder.requireCommittee(
-                                        recipient,
-                                        committeeId -> getFirstLock(inputSelector.apply(amount))
-                                                        .committeeId()
-                                                == committeeId)
-                                .thenCompose(committeeId -> repeatTransfer(recipient, amount, requestKey)
-                                        .orElseGet(() -> startTransfer(
-                                                recipient, amount, requestKey, committeeId, timeMillis)))));
+        return repeatTransfer(payout, paymentId, requestKey).orElseGet(() -> awaitCapacity()
+                .thenCompose(_ -> refresher.readRecentTime())
+                .thenCompose(timeMillis -> finder.requireCommittee(recipient, committeeId -> funds.needsNoOtherCommittee(amount, committeeId))
+                        .thenCompose(committeeId -> funds.runWithFunds(amount, () -> repeatTransfer(payout, paymentId, requestKey)
+                                .orElseGet(() -> startTransfer(
+                                        funds.selectInputs(amount), recipient, paymentId, committeeId, timeMillis))))));
+    }
+
+    private CompletableFuture<Void> awaitCapacity() {
+        if (state.openSpends.size() < MAX_OPEN_SPENDS) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return refresher.refresh().thenRun(() -> {
+            if (state.openSpends.size() >= MAX_OPEN_SPENDS) {
+                throw new CallFailedException(ErrorCode.OVERLOADED,
+                        "%d spends have not reached the ledger; nothing was sent, so repeat the call later".formatted(state.openSpends.size()));
+            }
+        });
     }
 
     private CompletableFuture<Transfer> startTransfer(
-            PublicKey recipient, long amount, @Nullable String requestKey, int committeeId, long timeMillis) {
-        List<Input> inputs = inputSelector.apply(amount);
+            List<Input> inputs, PublicKey recipient, PaymentId paymentId, int committeeId, long timeMillis) {
         // A receiver accepts the spend only before this limit, which bounds an estimate of the time.
-        long limitMillis = getFirstLock(inputs).fallbackTimeMillis()
-                - schedule.parameters().acceptMarginMillis();
-        Payee payee =
-                new Payee.NewLock(schedule.createTerms(recipient, committeeId, Math.min(timeMillis, limitMillis)));
-        Spend spend = requestKey == null
-                ? signer.createTransfer(inputs, payee)
-                : signer.createRequestedTransfer(inputs, payee, requestKey);
+        long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis() - schedule.parameters().acceptMarginMillis();
+        Payee payee = new Payee.NewLock(schedule.createTerms(recipient, committeeId, Math.min(timeMillis, limitMillis)));
+        Spend spend = signer.createTransfer(inputs, payee, paymentId);
         return sender.send(spend, true).thenApply(outcome -> Transfer.of(spend, outcome));
     }
 
-    private Lock getFirstLock(List<Input> inputs) {
-        return store.state.getLock(inputs.getFirst()).lock;
+    /** Returns an empty value if nothing is signed for {@code paymentId}. */
+    private Optional<CompletableFuture<Transfer>> repeatTransfer(Payout payout, PaymentId paymentId, String requestKey) {
+        OpenSpend open = state.openSpends.get(paymentId);
+        Optional<CompletableFuture<Transfer>> finished = findFinished(payout, paymentId, requestKey);
+        if (open == null || finished.isPresent()) {
+            return finished;
+        }
+        Spend spend = requireMatch(open.spend, payout, requestKey);
+        if (open.isActiveTransfer() && !state.isConsumed(spend)) {
+            return Optional.of(sender.send(spend, false)
+                    .thenApply(outcome -> new Transfer(spend, open.isAccepted || outcome.isAccepted(), outcome.certificate())));
+        }
+        // A refresh reads the coins before the decision, so consumed coins without a decision belong to another spend.
+        return Optional.of(refresher.refresh().thenCompose(_ -> findFinished(payout, paymentId, requestKey)
+                .orElseGet(() -> state.isConsumed(spend)
+                        ? CompletableFuture.failedFuture(createFailure(spend))
+                        : CompletableFuture.completedFuture(new Transfer(spend, open.isAccepted, null)))));
     }
 
-    /** Returns an empty value if nothing is signed for {@code requestKey}. */
-    private Optional<CompletableFuture<Transfer>> repeatTransfer(
-            PublicKey recipient, long amount, @Nullable String requestKey) {
-        RequestTable.Request request = requestKey == null ? null : store.state.requests.findRequest(requestKey);
-        if (requestKey == null || request == null) {
-            return Optional.empty();
-        }
-        Spend spend = request.transfer();
-        if (spend == null || spend.amount() != amount || !spend.payee().key().equals(recipient)) {
+    private Optional<CompletableFuture<Transfer>> findFinished(Payout payout, PaymentId paymentId, String requestKey) {
+        return store.history.findTransfer(paymentId).map(read -> read.thenApply(record -> {
+            Spend spend = requireMatch(Objects.requireNonNull(record.spend(), "spend of a transfer"), payout, requestKey);
+            if (record.entry().state() != HistoryEntry.State.COMPLETED) {
+                throw createFailure(spend);
+            }
+            return new Transfer(spend, true, null);
+        }));
+    }
+
+    private static Spend requireMatch(Spend spend, Payout payout, String requestKey) {
+        if (spend.amount() != payout.amount() || !spend.payee().key().equals(payout.recipient())) {
             throw RequestTable.createReuseError(requestKey);
         }
-        OpenSpend open = store.state.openSpends.get(spend.paymentId());
-        if (open == null || !open.isActiveTransfer() || store.state.isConsumed(spend)) {
-            return Optional.of(fetchOutcome(spend));
-        }
-        return Optional.of(sender.send(spend, false).thenApply(outcome -> Transfer.of(spend, outcome)));
+        return spend;
     }
 
-    /** The coins are read before the decision, so consumed coins without a decision belong to another spend. */
-    private CompletableFuture<Transfer> fetchOutcome(Spend spend) {
-        return refresher.get().thenCompose(_ -> {
-            boolean isConsumed = store.state.isConsumed(spend);
-            return reader.fetchSpendStatus(spend).thenApply(status -> {
-                Decision decision = status.certificate();
-                boolean isAccepted = decision != null && !decision.outcome().isRefusal();
-                if (!isAccepted && isConsumed) {
-                    throw new WalletException(
-                            WalletException.Code.REFUSED,
-                            "spend %s has not settled, and its coins are recovered or spent otherwise"
-                                    .formatted(spend.id()));
-                }
-                return new Transfer(spend, isAccepted, null);
-            });
-        });
+    private static WalletException createFailure(Spend spend) {
+        return new WalletException(WalletException.Code.REFUSED,
+                "transfer %s has failed and cost nothing; send it again as a new request".formatted(spend.id()));
     }
 }

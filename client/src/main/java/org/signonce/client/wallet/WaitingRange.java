@@ -8,16 +8,14 @@ import org.signonce.protocol.codec.Encodable;
 
 /** Signed coins that did not settle in time, and that the last synchronization could not recover. */
 public record WaitingRange(Input range, Reason reason) implements Encodable {
-    /** The encoding of a reason is its index here. */
+    /** The encoding of a reason is its first index here. Version 0.2.0 stored three kinds of held ranges. */
     private static final List<Reason> REASONS =
-            List.of(Reason.NO_QUORUM, Reason.HELD_BY_OPERATORS, Reason.COMPLETING_REVERSAL, Reason.CONFLICT);
+            List.of(Reason.NO_QUORUM, Reason.HELD_BY_OPERATORS, Reason.HELD_BY_OPERATORS, Reason.HELD_BY_OPERATORS);
 
     /** The names are stable. */
     public enum Reason {
-        NO_QUORUM("too few operators confirm that they hold no spend of it"),
-        HELD_BY_OPERATORS("operators hold its spend; it settles, or returns once the terminal reverses the tap"),
-        COMPLETING_REVERSAL("its tap is reversed; it returns once a gateway has collected the votes"),
-        CONFLICT("conflicting spends have split the votes; it returns at the lock's fallback time");
+        NO_QUORUM("its release needs a gateway, the ledger and enough operators, and some did not answer"),
+        HELD_BY_OPERATORS("operators hold its spend; it settles, or returns once the terminal reverses the tap");
 
         private final String description;
 

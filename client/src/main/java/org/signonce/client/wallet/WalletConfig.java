@@ -1,5 +1,6 @@
 package org.signonce.client.wallet;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 
@@ -11,26 +12,37 @@ import org.signonce.protocol.Arguments;
  * @param topUpThreshold the wallet locks its account balance when spendable plus pending funds fall below this amount;
  *     0 leaves the account alone
  * @param preferredCommitteeId the committee for new locks while it is healthy; null lets the wallet choose
+ * @param releaseDelay how long after signing the wallet has unsettled coins released. A release fails a tap that is still in
+ *     progress, so this must exceed the terminals' timeout
  */
 public record WalletConfig(
         boolean automaticMaintenance,
         long topUpThreshold,
-        @Nullable Integer preferredCommitteeId) {
+        @Nullable Integer preferredCommitteeId, Duration releaseDelay) {
     public static final WalletConfig DEFAULT = new WalletConfig(true, 0, null);
 
     public WalletConfig {
         Arguments.requireNonNegative("topUpThreshold", topUpThreshold);
+        Arguments.requireInRange("releaseDelay in seconds", releaseDelay.toSeconds(), 1, 86_400);
+    }
+
+    public WalletConfig(boolean automaticMaintenance, long topUpThreshold, @Nullable Integer preferredCommitteeId) {
+        this(automaticMaintenance, topUpThreshold, preferredCommitteeId, Duration.ofSeconds(7));
     }
 
     public WalletConfig withAutomaticMaintenance(boolean enabled) {
-        return new WalletConfig(enabled, topUpThreshold, preferredCommitteeId);
+        return new WalletConfig(enabled, topUpThreshold, preferredCommitteeId, releaseDelay);
     }
 
     public WalletConfig withTopUpThreshold(long amount) {
-        return new WalletConfig(automaticMaintenance, amount, preferredCommitteeId);
+        return new WalletConfig(automaticMaintenance, amount, preferredCommitteeId, releaseDelay);
     }
 
     public WalletConfig withPreferredCommitteeId(@Nullable Integer committeeId) {
-        return new WalletConfig(automaticMaintenance, topUpThreshold, committeeId);
+        return new WalletConfig(automaticMaintenance, topUpThreshold, committeeId, releaseDelay);
+    }
+
+    public WalletConfig withReleaseDelay(Duration delay) {
+        return new WalletConfig(automaticMaintenance, topUpThreshold, preferredCommitteeId, delay);
     }
 }

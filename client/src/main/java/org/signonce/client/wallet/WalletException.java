@@ -15,7 +15,9 @@ public final class WalletException extends RuntimeException {
         /** The ledger or a gateway refused for good. */
         REFUSED,
         /** No committee both takes new locks and answers with a quorum. A later attempt may succeed. */
-        NO_COMMITTEE
+        NO_COMMITTEE,
+        /** The funds suffice, but are in locks that expired while the wallet was offline. {@link Balance#waits} says when they return. */
+        AWAITING_RECLAIM
     }
 
     private final Code code;

@@ -1,5 +1,6 @@
 package org.signonce.client.wallet;
 
+import org.signonce.protocol.ProvenLock;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,7 +13,6 @@ import java.util.TreeMap;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
-import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -52,7 +52,17 @@ final class WalletState implements Encodable {
     long incomingAmount;
 
     long owedAmount;
-    List<WaitingRange> waitingRanges = List.of();
+    /** The ranges whose release was ordered, by the time of the last attempt. */
+    final SequencedMap<Input, WaitingRange.Reason> waitingRanges = new LinkedHashMap<>();
+
+    /** The positive return balances, by committee ID. */
+    final Map<Integer, Long> returnBalances = new TreeMap<>();
+
+    /** What expired locks have returned to the account, and the wallet locks again. */
+    long relockAmount;
+
+    /** The ledger time by which the account includes {@link #relockAmount}. */
+    long relockTimeMillis;
 
     /** The last result of {@link CommitteeSelector#computePenalties}, because a payment cannot read the registry. */
     Map<Integer, Long> committeePenalties = new TreeMap<>();
@@ -67,7 +77,7 @@ final class WalletState implements Encodable {
         reader.readList("lock count", Integer.MAX_VALUE, input -> HeldLock.readFrom(input, version))
                 .forEach(held -> state.locks.put(held.id, held));
         reader.readList("spend count", Integer.MAX_VALUE, OpenSpend::readFrom)
-                .forEach(open -> state.openSpends.put(open.spend().paymentId(), open));
+                .forEach(open -> state.openSpends.put(open.spend.paymentId(), open));
         reader.readList("funding count", Integer.MAX_VALUE, SignedOperation::readFrom)
                 .forEach(funding -> state.fundings.put(funding.id(), funding));
         state.accountBalance = reader.readVarint();
@@ -75,21 +85,32 @@ final class WalletState implements Encodable {
             state.reservedAmount = reader.readVarint();
             state.incomingAmount = reader.readVarint();
             state.owedAmount = reader.readVarint();
-            state.waitingRanges = reader.readList("waiting range count", Integer.MAX_VALUE, WaitingRange::readFrom);
+            reader.readList("waiting range count", Integer.MAX_VALUE, WaitingRange::readFrom).forEach(waiting -> state.waitingRanges.put(waiting.range(), waiting.reason()));
             state.archivedInvoiceCount = reader.readVarint();
             state.recentInvoices.addAll(reader.readList("invoice count", Integer.MAX_VALUE, ByteReader::readLong));
-            reader.readList(
-                            "committee count",
-                            Integer.MAX_VALUE,
-                            input -> Map.entry(Committee.readId(input), input.readVarint()))
-                    .forEach(entry -> state.committeePenalties.put(entry.getKey(), entry.getValue()));
+            state.committeePenalties = readCommitteeValues(reader);
         } else {
             state.openSpends.values().forEach(state::addInvoice);
         }
         if (version >= 3) {
-            state.requests.restore(reader);
+            state.requests.restore(reader); }
+        if (version >= 4) {
+            state.returnBalances.putAll(readCommitteeValues(reader));
+            state.relockAmount = reader.readVarint();
+            state.relockTimeMillis = reader.readVarint();
         }
-        return state;
+        return state; }
+
+    private static Map<Integer, Long> readCommitteeValues(ByteReader reader) {
+        Map<Integer, Long> values = new TreeMap<>();
+        reader.readList("committee count", Integer.MAX_VALUE, input -> Map.entry(Committee.readId(input), input.readVarint()))
+                .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
+        return values;
+    }
+
+    private static void writeCommitteeValues(ByteWriter writer, Map<Integer, Long> values) {
+        writer.writeList(new ArrayList<>(values.entrySet()),
+                (output, entry) -> output.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
     }
 
     @Override
@@ -100,17 +121,31 @@ final class WalletState implements Encodable {
                 .writeVarint(reservedAmount)
                 .writeVarint(incomingAmount)
                 .writeVarint(owedAmount)
-                .writeList(waitingRanges);
+                .writeList(waitingRanges.entrySet().stream().map(entry -> new WaitingRange(entry.getKey(), entry.getValue())).toList());
         writer.writeVarint(archivedInvoiceCount).writeList(new ArrayList<>(recentInvoices), ByteWriter::writeLong);
-        writer.writeList(
-                new ArrayList<>(committeePenalties.entrySet()),
-                (output, entry) -> output.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
+        writeCommitteeValues(writer, committeePenalties);
         writer.write(requests);
+        writeCommitteeValues(writer, returnBalances);
+        writer.writeVarint(relockAmount).writeVarint(relockTimeMillis);
     }
 
     HeldLock addLock(Lock lock, boolean offsetKnown) {
         HeldLock held = new HeldLock(networkId, lock, offsetKnown);
         return locks.computeIfAbsent(held.id, _ -> held);
+    }
+
+    void debitAccount(long amount) {
+        accountBalance = Math.max(0, accountBalance - amount);
+        relockAmount = Math.max(0, relockAmount - amount);
+    }
+
+    void addProofs(List<ProvenLock> provenLocks) {
+        for (ProvenLock proven : provenLocks) {
+            HeldLock held = locks.get(proven.lock().computeId(networkId));
+            if (held != null) {
+                held.proof = proven.proof();
+            }
+        }
     }
 
     HeldLock getLock(Input input) {
@@ -119,29 +154,19 @@ final class WalletState implements Encodable {
 
     /** Tracks the spend and moves each input's lock past its range. */
     void addSpend(OpenSpend open) {
-        open.spend().inputs().forEach(input -> getLock(input).advanceTo(input.end()));
-        openSpends.put(open.spend().paymentId(), open);
+        open.spend.inputs().forEach(input -> getLock(input).advanceTo(input.end()));
+        openSpends.put(open.spend.paymentId(), open);
         addInvoice(open);
         if (openSpends.size() > MAX_OPEN_SPENDS) {
             openSpends.values().stream()
-                    .filter(oldest -> !oldest.isActiveTransfer())
+                    .filter(oldest -> oldest.kind == OpenSpend.Kind.PAYMENT)
                     .findFirst()
-                    .ifPresent(oldest -> removeSpend(oldest.spend()));
+                    .ifPresent(oldest -> removeSpend(oldest.spend));
         }
     }
 
     void removeSpend(Spend spend) {
         openSpends.remove(spend.paymentId());
-    }
-
-    /** Stops submitting a transfer. A recovery spend is forgotten, because the next probe derives it again. */
-    void abandonTransfer(Spend spend) {
-        boolean isRecovery = spend.payee().equals(new Payee.Account(owner));
-        openSpends.computeIfPresent(
-                spend.paymentId(),
-                (_, open) -> isRecovery
-                        ? null
-                        : new OpenSpend(spend, OpenSpend.Kind.UNDECIDED_TRANSFER, open.releaseTimeMillis()));
     }
 
     /** Leaves out the amount, so that a payment ID is paid once whatever the amount. */
@@ -154,9 +179,9 @@ final class WalletState implements Encodable {
     }
 
     private void addInvoice(OpenSpend open) {
-        if (open.kind() == OpenSpend.Kind.PAYMENT) {
+        if (open.kind == OpenSpend.Kind.PAYMENT) {
             recentInvoices.add(computeInvoiceDigest(
-                    open.spend().payee().key(), open.spend().paymentId()));
+                    open.spend.payee().key(), open.spend.paymentId()));
         }
     }
 
@@ -186,7 +211,8 @@ final class WalletState implements Encodable {
     boolean isConsumed(Spend spend) {
         return spend.inputs().stream().anyMatch(input -> {
             HeldLock held = locks.get(input.lockId());
-            return held == null || held.isSettled(input);
+            // With hidden coins, the ranges also cover spends that have not settled.
+            return held == null || (held.hiddenAmount == 0 && held.isSettled(input));
         });
     }
 }

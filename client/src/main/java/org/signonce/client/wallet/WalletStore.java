@@ -1,5 +1,8 @@
 package org.signonce.client.wallet;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Lock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,28 +27,33 @@ final class WalletStore {
     private static final String LOG_NAME = "wallet";
     private static final String ARCHIVE_NAME = "paid-invoices";
 
-    /** Versions 2 and 3 extend the checkpoint. Records of earlier versions are still read. */
-    private static final int VERSION = 3;
+    /** Versions 2 to 4 extend the checkpoint. Records of earlier versions are still read. */
+    private static final int VERSION = 4;
 
     private static final int MAX_SPENDS_PER_CHECKPOINT = 10_000;
     private static final int MAX_RECENT_INVOICES = 1_024;
 
     final WalletState state;
+    final HistoryLog history;
     LedgerClock clock;
 
+    private final Environment environment;
     private final Storage storage;
     private final LogSeal seal;
     private final RecordLog log;
     private final InvoiceArchive archive;
     private byte[] savedState = new byte[0];
     private int spendsSinceCheckpoint;
+    private @Nullable CompletableFuture<Void> nextCheckpoint;
 
     private record LogRecord(int version, ByteReader body) {}
 
     WalletStore(Environment environment, NetworkParameters parameters, PublicKey owner) {
-        storage = environment.getStorage();
+        this.environment = environment;
+ storage = environment.getStorage();
         seal = new LogSeal(environment, LOG_NAME);
         log = seal.getLog();
+ history = new HistoryLog(environment, parameters.networkId());
         archive = storage.readSnapshot(ARCHIVE_NAME)
                 .map(bytes -> new ByteReader(parameters.networkId(), bytes).readFully(InvoiceArchive::readFrom))
                 .orElseGet(InvoiceArchive::new);
@@ -87,6 +95,10 @@ final class WalletStore {
         return records;
     }
 
+    void recordLock(HistoryEntry.Kind kind, Lock lock) {
+        history.appendRecord(HistoryRecord.ofLock(kind, lock, clock.estimateTimeMillis(environment)));
+    }
+
     boolean hasPaid(PublicKey merchant, PaymentId paymentId) {
         long digest = state.computeInvoiceDigest(merchant, paymentId);
         return state.recentInvoices.contains(digest) || archive.contains(digest);
@@ -120,6 +132,18 @@ final class WalletStore {
         }
     }
 
+    /** Completes when the current state is durable. The calls of one event loop turn share a checkpoint. */
+    CompletableFuture<Void> commitState() {
+        if (nextCheckpoint == null) {
+            nextCheckpoint = Futures.delay(environment, Duration.ZERO).thenCompose(_ -> {
+                nextCheckpoint = null;
+                saveCheckpoint();
+                return awaitDurable();
+            });
+        }
+        return nextCheckpoint;
+    }
+
     CompletableFuture<Void> awaitDurable() {
         CompletableFuture<Void> durable = new CompletableFuture<>();
         log.awaitDurable(() -> durable.complete(null));
@@ -130,7 +154,7 @@ final class WalletStore {
     CompletableFuture<Void> sealLog() {
         CompletableFuture<Void> sealed = new CompletableFuture<>();
         seal.update(() -> sealed.complete(null));
-        return sealed;
+        return CompletableFuture.allOf(sealed, history.sealLog());
     }
 
     /** The archive is durable before a checkpoint omits its digests. */

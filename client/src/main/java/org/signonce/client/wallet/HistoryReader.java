@@ -1,0 +1,53 @@
+package org.signonce.client.wallet;
+
+import org.signonce.protocol.Spend;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.Arguments;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
+import java.util.Iterator;
+import java.util.Comparator;
+/** Lists a wallet's history from its tracked spends and its {@link HistoryLog}. */
+record HistoryReader(WalletContext context) {
+    static final int MAX_LIMIT = 10_000;
+
+    /** Returns the newest records first. A spend that the wallet still tracks is pending. */
+    CompletableFuture<List<HistoryRecord>> readRecords(int limit) {
+        Arguments.requireInRange("limit", limit, 1, MAX_LIMIT);
+        WalletStore store = context.store();
+        long nowMillis = store.clock.estimateTimeMillis(context.environment());
+        List<HistoryRecord> tracked = store.state.openSpends.reversed().values().stream()
+                .map(open -> HistoryRecord.ofSpend(open, HistoryEntry.State.PENDING, nowMillis))
+                .filter(HistoryRecord::isListed)
+                .limit(limit)
+                .toList();
+        return store.history.readNewest(limit).thenApply(finished -> {
+            Map<List<Object>, HistoryRecord> records = new LinkedHashMap<>();
+            Stream.concat(tracked.stream(), finished.stream())
+                    .forEach(record -> records.put(List.of(record.entry().kind(), record.entry().id()), record));
+            return records.values().stream()
+                    .sorted(Comparator.comparingLong(record -> -record.entry().timeMillis()))
+                    .limit(limit)
+                    .toList();
+        });
+    }
+
+    /** Adds what the ledger has decided since the records were written, such as a later refund. */
+    CompletableFuture<List<HistoryRecord>> updateRecords(List<HistoryRecord> records) {
+        List<Spend> spends = records.stream().flatMap(record -> Stream.ofNullable(record.spend())).toList();
+        return Futures.<List<SpendStatus>>call(callback -> context.ledger().getSpendStatuses(spends, callback))
+                .thenApply(statuses -> {
+                    Iterator<SpendStatus> iterator = statuses.iterator();
+                    return records.stream()
+                            .map(record -> record.spend() == null ? record : record.applyStatus(iterator.next()))
+                            .toList();
+                });
+    }
+
+    static List<HistoryEntry> listEntries(List<HistoryRecord> records) {
+        return records.stream().map(HistoryRecord::entry).toList();
+    }
+}

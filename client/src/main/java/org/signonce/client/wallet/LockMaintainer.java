@@ -1,0 +1,106 @@
+package org.signonce.client.wallet;
+
+import java.time.Duration;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Lock;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.List;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.LockTerms;
+/** One step of the care for a wallet's locks: repeats transfers, queues reclaims, renews, merges and tops up. */
+record LockMaintainer(
+        WalletContext context,
+        long topUpThreshold,
+        ReleaseTimer timer,
+        WalletRefresher refresher,
+        LockFunder funder,
+        CommitteeFinder finder,
+        SpendSigner signer,
+        TransferSender sender) {
+    private static final Duration PROOF_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Returns whether a gateway has accepted a pending spend to the owner. */
+    CompletableFuture<Boolean> repeatTransfers() {
+        WalletState state = context.store().state;
+        return Futures.matchAny(state.listActiveTransfers().stream()
+                .filter(open -> !state.isConsumed(open.spend) && (!open.isAccepted || timer.isOverdue(open.signingTime)))
+                .map(open -> {
+                    boolean isPendingMove = open.paysOwner() && !open.isAccepted;
+                    return sendTransfer(open.spend).thenApply(isAccepted -> isAccepted && isPendingMove);
+                })
+                .toList());
+    }
+
+    /**
+     * Returns whether coins have moved to a new lock. Without a committee that takes new locks and answers, funds stay where they
+     * are until the reclaim.
+     */
+    CompletableFuture<Boolean> maintainLocks() {
+        WalletState state = context.store().state;
+        long timeMillis = context.store().clock.ledgerTimeMillis();
+        var reclaims = refresher.runTask(() -> funder.queueReclaims(state.locks.values().stream()
+                .filter(held -> context.schedule().isDueForRenewal(held.lock, timeMillis))
+                .toList()));
+        RenewalPlanner planner = new RenewalPlanner(state, context.schedule(), context.committees());
+        return finder.findCommittee(
+                        state.owner,
+                        committeeId -> getTopUpAmount() == 0 && planner.planStep(committeeId, timeMillis).isEmpty())
+                .thenCompose(target -> target.map(committeeId -> createLocks(
+                                planner.planStep(committeeId, timeMillis),
+                                context.schedule().createTerms(state.owner, committeeId, timeMillis)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(false)))
+                .thenCombine(reclaims, (hasMoved, _) -> hasMoved);
+    }
+
+    /** Returns whether a step is due, which the last one may have left for lack of a quorum. */
+    boolean hasWork() {
+        WalletState state = context.store().state;
+        RenewalPlanner planner = new RenewalPlanner(state, context.schedule(), context.committees());
+        return getTopUpAmount() > 0 || finder.findBestCommittee()
+                .filter(committeeId -> !planner.planStep(committeeId, context.store().clock.ledgerTimeMillis()).isEmpty())
+                .isPresent();
+    }
+
+    private long getTopUpAmount() {
+        Balance balance = BalanceCalculator.computeBalance(context);
+        long relockAmount = context.store().state.relockAmount;
+        if (balance.spendable() + balance.pending() < topUpThreshold) {
+            return balance.account();
+        }
+        return balance.account() >= relockAmount ? relockAmount : 0;
+    }
+
+    private CompletableFuture<Boolean> createLocks(List<List<Input>> moves, LockTerms terms) {
+        CompletableFuture<Boolean> hasMoved = Futures.matchAny(moves.stream()
+                .map(inputs -> sendTransfer(signer.createTransfer(inputs, new Payee.NewLock(terms), signer.createPaymentId())))
+                .toList());
+        CompletableFuture<?> topUp = getTopUpAmount() == 0 ? CompletableFuture.completedFuture(null) : refresher.runTask(() -> {
+            long amount = context.store().state.fundings.isEmpty() ? getTopUpAmount() : 0;
+            return amount == 0 ? CompletableFuture.completedFuture(null) : funder.fundLock(terms, amount, null).thenAccept(_ -> {});
+        });
+        return hasMoved.thenCombine(topUp, (result, _) -> result);
+    }
+
+    /** After the acceptance of a spend to the owner, this also waits briefly until the ledger has its lock. */
+    private CompletableFuture<Boolean> sendTransfer(Spend spend) {
+        return sender.send(spend, false).thenCompose(outcome -> {
+            Lock lock = spend.getPayeeLock();
+            return outcome.isAccepted() && lock != null && lock.owner().equals(spend.owner())
+                    ? awaitLock(lock, Futures.delay(context.environment(), PROOF_TIMEOUT).thenApply(_ -> true))
+                    : CompletableFuture.completedFuture(outcome.isAccepted());
+        });
+    }
+
+    private CompletableFuture<Boolean> awaitLock(Lock lock, CompletableFuture<Boolean> timeout) {
+        WalletState state = context.store().state;
+        HeldLock held = state.locks.get(lock.computeId(state.networkId));
+        if (timeout.isDone() || (held != null && held.isReady())) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return CompletableFuture.anyOf(timeout, refresher.awaitFunds(lock.committeeId()), refresher.awaitNextRefresh())
+                .thenCompose(hasFunds -> Objects.equals(hasFunds, true) ? refresher.refresh() : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> awaitLock(lock, timeout));
+    }
+}

@@ -1,0 +1,134 @@
+package org.signonce.client.wallet;
+
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.signonce.runtime.Environment;
+/** Runs a wallet's refreshes and ledger operations one after another, so that an older answer never overwrites a newer one. */
+final class WalletRefresher {
+    private static final long MAX_REGISTRY_AGE_MILLIS = 500;
+
+    private final WalletContext context;
+    private final WalletStore store;
+    private final WalletState state;
+    private final ReleaseTimer timer;
+    private final FundsWatcher watcher;
+    private final LedgerReader reader;
+    private final OffsetRecovery offsetRecovery;
+    private final LockFunder funder;
+    private final CommitteeFinder finder;
+
+    private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<Void> queuedRefresh;
+    private CompletableFuture<Void> nextRefresh = new CompletableFuture<>();
+    private @Nullable CompletableFuture<Long> recentTime;
+    private long recentTimeReadMillis;
+
+    WalletRefresher(WalletContext context, ReleaseTimer timer, CommitteePoller poller, LockFunder funder, CommitteeFinder finder) {
+        this.context = context;
+        this.store = context.store();
+        this.state = store.state;
+        this.timer = timer;
+        this.funder = funder;
+        this.finder = finder;
+        this.watcher = new FundsWatcher(context);
+        this.reader = new LedgerReader(context, poller, watcher, new LedgerAnswers(context, timer));
+        this.offsetRecovery = new OffsetRecovery(state, context.committees(), poller);
+    }
+
+    /** Reads the ledger and locks what has returned. Callers share a refresh that has not started. */
+    CompletableFuture<Void> refresh() {
+        if (lastTask.isDone()) {
+            return runTask(this::readLedger);
+        }
+        if (queuedRefresh == null) {
+            queuedRefresh = runTask(() -> {
+                queuedRefresh = null;
+                return readLedger();
+            });
+        }
+        return queuedRefresh;
+    }
+
+    /** Completes when a refresh next succeeds, and starts none. */
+    CompletableFuture<Void> awaitNextRefresh() {
+        return nextRefresh;
+    }
+
+    /** See {@link FundsWatcher#awaitFunds}. */
+    CompletableFuture<Boolean> awaitFunds(int committeeId) {
+        return watcher.awaitFunds(committeeId);
+    }
+
+    /** Completes at the next batch, or earlier if funds arrive. */
+    CompletableFuture<?> awaitLedgerChange() {
+        return CompletableFuture.anyOf(Stream.concat(
+                        Stream.of(reader.awaitNextBatch()), context.committees().listCommitteeIds().stream().map(watcher::awaitFunds))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Updates the committees and returns the ledger time or an estimate. Transfers in quick succession share one read. */
+    CompletableFuture<Long> readRecentTime() {
+        Environment environment = context.environment();
+        if (recentTime == null
+                || (recentTime.isDone() && environment.getMonotonicMillis() - recentTimeReadMillis > MAX_REGISTRY_AGE_MILLIS)) {
+            recentTime = reader.tryReadRegistryAndTime()
+                    .whenComplete((_, _) -> recentTimeReadMillis = environment.getMonotonicMillis());
+        }
+        return recentTime;
+    }
+
+    <T> CompletableFuture<T> runTask(Supplier<CompletableFuture<T>> task) {
+        CompletableFuture<T> result = lastTask.handle((_, _) -> null).thenCompose(_ -> task.get());
+        lastTask = result;
+        return result;
+    }
+
+    /** Runs {@code task} directly after a refresh. */
+    <T> CompletableFuture<T> runAfterRefresh(Supplier<CompletableFuture<T>> task) {
+        return runTask(() -> readLedger().thenCompose(_ -> task.get()));
+    }
+
+    private CompletableFuture<Void> readLedger() {
+        return funder.resubmitFundings()
+                .thenCompose(_ -> reader.refresh())
+                .thenCompose(_ -> CompletableFuture.allOf(
+                        Futures.collect(watcher.listMissingCollections().stream().map(funder::submitOperation).toList()),
+                        lockReturns(),
+                        offsetRecovery.recoverOffsets()))
+                .thenRun(() -> {
+                    state.locks.values().forEach(held -> held.updateOverdueOffset(timer));
+                    store.saveCheckpoint();
+                    CompletableFuture<Void> finished = nextRefresh;
+                    nextRefresh = new CompletableFuture<>();
+                    finished.complete(null);
+                });
+    }
+
+    /** Returns are locked at once, because a tap is signed offline. Merging bounds the number of locks. */
+    private CompletableFuture<Void> lockReturns() {
+        if (state.returnBalances.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return Futures.collect(state.returnBalances.entrySet().stream()
+                        .map(entry -> lockReturnBalance(entry.getKey(), entry.getValue()))
+                        .toList())
+                .thenCompose(_ -> watcher.fetchProofs(state.locks.values().stream()
+                        .filter(HeldLock::isAwaitingInstantProof)
+                        .map(held -> held.lock)
+                        .toList()))
+                .thenAccept(proofs -> {
+                    state.addProofs(proofs);
+                    store.saveCheckpoint();
+                });
+    }
+
+    private CompletableFuture<Void> lockReturnBalance(int sourceId, long amount) {
+        return finder.findCommittee(state.owner, committeeId -> committeeId == sourceId)
+                .thenCompose(target -> target
+                        .map(targetId -> context.schedule().createTerms(state.owner, targetId, store.clock.ledgerTimeMillis()))
+                        .map(terms -> funder.lockReturns(sourceId, amount, terms))
+                        .orElseGet(() -> context.committees().rankCommittees(state, null).isEmpty() ? funder.withdrawReturns(sourceId, amount) : CompletableFuture.completedFuture(null)));
+    }
+}
