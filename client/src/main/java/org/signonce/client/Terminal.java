@@ -1,12 +1,13 @@
 package org.signonce.client;
 
+import org.signonce.protocol.PaymentId;
+import org.signonce.runtime.rpc.CallResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
-import org.signonce.client.terminal.TerminalObserver;
 import org.signonce.client.wallet.Futures;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
@@ -57,15 +58,7 @@ public final class Terminal implements AutoCloseable {
                 .createDataDirectory(directory)
                 .build();
         BlockingLoop loop = new BlockingLoop(environment);
-        TerminalHost host = loop.initialize(() -> TerminalHost.open(
-                environment,
-                network,
-                config,
-                (merchant, terminalId) ->
-                        merchant.equals(credential.merchant()) && terminalId == credential.terminalId()
-                                ? credential
-                                : null,
-                TerminalObserver.NONE));
+        TerminalHost host = loop.initialize(() -> TerminalHost.openSingle(environment, network, config, credential));
         environment.execute(() -> host.connect(_ -> {}));
         return new Terminal(loop, host, credential);
     }
@@ -112,6 +105,18 @@ public final class Terminal implements AutoCloseable {
     /** Refunds part or all of a settled payment. Repeat the same request while the outcome is retryable. */
     public SettlementOutcome refund(RefundRequest request) {
         return loop.environment().await(callback -> host.refund(request, QUERY_TIMEOUT, callback));
+    }
+
+    /**
+     * Refunds a tap of any of the merchant's terminals, as an exit gate does. All calls with one {@code refundId} refund once.
+     *
+     * @param merchant the merchant's own credential
+     * @throws CallFailedException with {@code NOT_FOUND} if the ledger has no such payment within {@code timeout}
+     */
+    public SettlementOutcome refund(GatewayCredential merchant, PaymentId paymentId, long refundId, long amount, Duration timeout) {
+        CallResult<Spend> found = loop.environment()
+                .await(callback -> host.findPayment(new PaymentLookup(merchant, paymentId), timeout, callback));
+        return refund(new RefundRequest(merchant, found.getOrThrow(), refundId, amount));
     }
 
     public int getPendingReversalCount() {

@@ -1,5 +1,6 @@
 package org.signonce.client;
 
+import java.io.IOException;
 import org.signonce.client.wallet.Payout;
 import org.signonce.client.wallet.Sweep;
 import java.util.List;
@@ -66,9 +67,18 @@ public final class Wallet implements AutoCloseable {
             }
             AtomicFiles.writePrivate(
                     directory.resolve(KEY_FILE_NAME), HexFormat.of().formatHex(key.exportSeed()) + "\n");
-            return start(loop, network, key, config);
-        });
-    }
+            try {
+                return start(loop, network, key, config);
+            } catch (RuntimeException exception) {
+                // Without the key file, the call can be repeated. A generated key has no funds yet.
+                try {
+                    Files.delete(directory.resolve(KEY_FILE_NAME));
+                } catch (IOException deletionFailure) {
+                    exception.addSuppressed(deletionFailure);
+                }
+                throw exception;
+            }
+        }); }
 
     public static Wallet open(NetworkDirectory network, Path directory) {
         return open(network, directory, WalletConfig.DEFAULT);

@@ -119,13 +119,15 @@ class WalletSystemTest {
                 .isEqualTo(RefusalCode.CONFLICT);
         payAccepted(second, terminal, 50);
 
-        ClusterExtension.waitUntil("700 are back", () -> second.synchronize().account() == 700);
+        ClusterExtension.waitUntil("700 are back", () -> second.synchronize().spendable() == 850);
         assertThat(second.refresh())
                 .extracting("spendable", "pending", "unsettled", "awaitingReclaim")
-                .containsExactly(150L, 0L, 0L, 0L);
-        assertThatThrownBy(() -> second.pay(refused.getInvoice()))
-                .extracting("code")
-                .isEqualTo(WalletException.Code.PAYMENT_ID_REUSED);
+                .containsExactly(850L, 0L, 0L, 0L);
+        ClusterExtension.waitUntil("the wallet has forgotten the spend", () -> {
+            assertThat(second.refresh().spendable()).isEqualTo(850);
+            return catchThrowable(() -> second.pay(refused.getInvoice())) instanceof WalletException refusal
+                    && refusal.getCode() == WalletException.Code.PAYMENT_ID_REUSED;
+        });
     }
 
     @Test
@@ -145,9 +147,7 @@ class WalletSystemTest {
                     () -> terminal.refund(refund).state() == SettlementOutcome.State.REFUNDED);
         }
 
-        assertThat(wallet.awaitBalance(balance -> balance.account() > 0, TIMEOUT)
-                        .account())
-                .isEqualTo(250);
+        assertThat(wallet.awaitBalance(balance -> balance.spendable() > 300, TIMEOUT).spendable()).isEqualTo(550);
         assertThat(CLUSTER.getLedger().getSpendStatus(spend).refundedAmount()).isEqualTo(250);
     }
 
@@ -252,7 +252,7 @@ class WalletSystemTest {
                 .parseStdout();
 
         assertThat(result.get("double_spend_refusal").asText()).isEqualTo("conflict");
-        assertThat(result.get("merchant_credit").asLong()).isEqualTo(6 * 280);
+        assertThat(result.get("merchant_credit").asLong()).isEqualTo(8 * 280);
     }
 
     @Test
@@ -366,8 +366,8 @@ class WalletSystemTest {
         Terminal terminal = CLUSTER.openTerminal(CLUSTER.createMerchant().getPublicKey());
         Wallet offline = CLUSTER.createFundedWallet(100_000);
         Wallet running = CLUSTER.createFundedWallet(100_000);
-        Path partlyMoved = createWalletDirectory();
-        runWalletCommand("fund", partlyMoved, "--issue", "--amount", 1_000);
+        Path commandWallet = createWalletDirectory();
+        runWalletCommand("fund", commandWallet, "--issue", "--amount", 1_000);
         assertThat(CLUSTER.runCommand("committee", "retire", 0).exitCode()).isEqualTo(ExitCode.USAGE);
         CLUSTER.runCommand(
                         "committee",
@@ -387,10 +387,8 @@ class WalletSystemTest {
         assertThat(payAccepted(offline, terminal, 10).committeeId()).isZero();
         assertThat(payAccepted(running, terminal, 10).committeeId()).isEqualTo(1);
 
-        assertThat(getSpendable(runWalletCommand("sync", partlyMoved))).isEqualTo(500);
-        ClusterExtension.waitUntil(
-                "half has moved", () -> getSpendable(runWalletCommand("balance", partlyMoved)) == 1_000);
-        assertThat(getSpendable(runWalletCommand("pay", partlyMoved, "--amount", 900, "--timeout-ms", 20_000)))
+        assertThat(runWalletCommand("sync", commandWallet, "--wait").findValuesAsText("committee_id")).containsOnly("1");
+        assertThat(getSpendable(runWalletCommand("pay", commandWallet, "--amount", 900, "--timeout-ms", 20_000)))
                 .isEqualTo(100);
     }
 
@@ -445,7 +443,7 @@ class WalletSystemTest {
         }
     }
 
-    private static JsonNode runWalletCommand(String subcommand, Path directory, Object... options) {
+    static JsonNode runWalletCommand(String subcommand, Path directory, Object... options) {
         List<Object> arguments = new ArrayList<>(List.of("wallet", subcommand, "-w", directory, "-o", "json"));
         Collections.addAll(arguments, options);
         return runCommand(arguments.toArray()).requireSuccess().parseStdout();

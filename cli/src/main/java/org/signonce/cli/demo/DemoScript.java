@@ -1,5 +1,9 @@
 package org.signonce.cli.demo;
 
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.protocol.PaymentId;
+import java.security.SecureRandom;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,9 +35,12 @@ final class DemoScript {
     private static final long FUNDING_AMOUNT = 5_000;
     private static final long FARE = 280;
     private static final int HONEST_TAP_COUNT = 5;
+    private static final long MAX_FARE = 1_000;
 
     /** Dozens of cold JVMs on two cores need far longer for their first payment than a gate would wait. */
     private static final Duration TAP_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final WalletConfig WALLET_CONFIG = WalletConfig.DEFAULT.withReleaseDelay(TAP_TIMEOUT.multipliedBy(2));
 
     private final Deployment deployment;
     private final NetworkDirectory network;
@@ -56,8 +63,9 @@ final class DemoScript {
     Result run() {
         SampleMerchant merchant = SampleMerchant.open(deployment);
         try (Ledger ledger = Ledger.connect(network, deployment.readIssuerKey());
-                Wallet alice = Wallet.create(network, workDirectory.resolve("alice"));
-                Wallet mallory = Wallet.create(network, workDirectory.resolve("mallory"));
+                Wallet alice = createWallet("alice");
+ Wallet bob = createWallet("bob");
+                Wallet mallory = createWallet("mallory");
                 Terminal firstGate =
                         Terminal.open(network, workDirectory.resolve("gate-1"), merchant.issueCredential(1));
                 Terminal secondGate =
@@ -70,13 +78,18 @@ final class DemoScript {
             narrator.accept(
                     "\n2. Alice taps at gate 1 %d times, without waiting for the ledger".formatted(HONEST_TAP_COUNT));
             for (int index = 0; index < HONEST_TAP_COUNT; index++) {
-                payFare(alice, firstGate);
+                payFare(alice, firstGate, FARE);
             }
 
             narrator.accept("\n3. Mallory pays at gate 1, then signs the same coins again for gate 2");
-            RefusalCode refusal = spendAgain(payFare(mallory, firstGate), secondGate);
+            RefusalCode refusal = spendAgain(payFare(mallory, firstGate, FARE), secondGate);
 
-            narrator.accept("\n4. The ledger confirms the accepted payments");
+            narrator.accept("\n4. Alice sends Bob %s, and he rides with it at once".formatted(formatAmount(MAX_FARE)));
+            alice.send(bob.getPublicKey(), MAX_FARE, "gift-for-bob");
+            awaitSpendable(bob, MAX_FARE);
+            ride(bob, firstGate, secondGate, merchant);
+
+            narrator.accept("\n5. The ledger confirms the accepted payments");
             awaitConfirmation(ledger);
             long credit = ledger.getAccount(merchant.account()).balance() - initialBalance;
             long acceptedAmount = acceptedSpends.size() * FARE;
@@ -104,8 +117,30 @@ final class DemoScript {
                         "   the committee is " + CommitteeQuorum.of(committee).describeTolerance()));
     }
 
-    private Payment payFare(Wallet wallet, Terminal gate) {
-        Tap tap = gate.beginTap(FARE);
+    private Wallet createWallet(String name) {
+        return Wallet.create(network, workDirectory.resolve(name), SigningKey.generate(new SecureRandom()), WALLET_CONFIG);
+    }
+
+    /** The entry takes all of the rider's money, so the trip back is paid with the refund. */
+    private void ride(Wallet rider, Terminal entry, Terminal exit, SampleMerchant merchant) {
+        narrator.accept("   tap-in: gate 1 charges the maximum fare");
+        PaymentId paymentId = payFare(rider, entry, MAX_FARE).spend().paymentId();
+        narrator.accept("   tap-out: the trip cost %s, so gate 2 refunds the rest by the payment ID".formatted(formatAmount(FARE)));
+        SettlementOutcome refund = exit.refund(merchant.issueMerchantCredential(), paymentId, 1, MAX_FARE - FARE, confirmationTimeout);
+        require(refund.state() == SettlementOutcome.State.REFUNDED, "the refund ended as " + refund);
+        awaitSpendable(rider, MAX_FARE - FARE);
+        narrator.accept("   Bob pays for the trip back with the refund");
+        payFare(rider, exit, FARE);
+    }
+
+    private void awaitSpendable(Wallet wallet, long amount) {
+        long startNanos = System.nanoTime();
+        wallet.awaitBalance(balance -> balance.spendable() == amount, confirmationTimeout);
+        narrator.accept("   %s is spendable after %d ms"
+                .formatted(formatAmount(amount), Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
+    }
+
+    private Payment payFare(Wallet wallet, Terminal gate, long amount) { Tap tap = gate.beginTap(amount);
         Payment payment = wallet.pay(tap.getInvoice());
         TapResult result = submit(gate, tap, payment);
         require(result.isAccepted(), "an honest payment ended as " + result);
@@ -135,9 +170,7 @@ final class DemoScript {
         TapResult result = gate.submit(tap, payment, TAP_TIMEOUT);
         Input input = payment.spend().inputs().getFirst();
         RefusalCode refusal = result.refusal();
-        narrator.accept("   %s, coins %-12s %s in %d ms%s"
-                .formatted(
-                        formatAmount(FARE),
+        narrator.accept("   %s, coins %-12s %s in %d ms%s".formatted(formatAmount(payment.spend().amount()),
                         "[%d, %d)".formatted(input.offset(), input.end()),
                         result.status(),
                         Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
@@ -148,8 +181,7 @@ final class DemoScript {
     private void awaitConfirmation(Ledger ledger) {
         for (Spend spend : acceptedSpends) {
             Decision decision = ledger.awaitConfirmed(spend, confirmationTimeout);
-            require(!decision.outcome().isRefusal(), "the ledger decided " + decision);
-        }
+            require(!decision.outcome().isRefusal(), "the ledger decided " + decision); }
     }
 
     private static String formatAmount(long cents) {

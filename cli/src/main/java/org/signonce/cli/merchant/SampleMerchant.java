@@ -29,4 +29,8 @@ public record SampleMerchant(Deployment deployment, PublicKey account) {
     public GatewayCredential issueCredential(long terminalId) {
         return TokenFiles.ofAcquirer(deployment).readAuthority().issueTerminalCredential(account, terminalId);
     }
+
+    public GatewayCredential issueMerchantCredential() {
+        return TokenFiles.ofAcquirer(deployment).readAuthority().issueMerchantCredential(account);
+    }
 }

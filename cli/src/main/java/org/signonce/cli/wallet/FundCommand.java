@@ -57,9 +57,7 @@ final class FundCommand extends WalletSubcommand {
         }
         Lock lock = wallet.fund(lockAmount, "fund-" + retry.getNonce());
         if (!skipsWait) {
-            output.printProgress("Waiting for the ledger to confirm the lock (one batch every %d s)"
-                    .formatted(Math.ceilDiv(readNetwork().parameters().batchIntervalMillis(), 1000)));
-            wallet.awaitPendingFunds(getConfirmationTimeout());
+            createWaiter(wallet).awaitPendingFunds();
         }
         if (committeeId != null && committeeId != lock.committeeId()) {
             output.printProgress(

@@ -89,10 +89,7 @@ final class PayCommand extends WalletSubcommand {
                 throw new CommandException(
                         ExitCode.UNAVAILABLE, "unavailable", "no gateway is ready; nothing was signed");
             }
-            if (wallet.getBalance().spendable() < price.amount) {
-                wallet.refresh();
-            }
-            Payment payment = signWithMergedFunds(wallet, () -> wallet.pay(tap.getInvoice()));
+            Payment payment = signWithCurrentFunds(wallet, () -> wallet.pay(tap.getInvoice()));
             long startNanos = System.nanoTime();
             TapResult result = terminal.submit(tap, payment, Duration.ofMillis(timeoutMillis));
             long latencyMillis =

@@ -29,9 +29,11 @@ import picocli.CommandLine.Option;
             SendCommand.class,
             WalletCommand.ShowKey.class,
             WalletCommand.ShowBalance.class,
-            WalletCommand.Synchronize.class,
+            HistoryCommand.class,
+ WalletCommand.Synchronize.class,
             WalletCommand.Reclaim.class,
             WalletCommand.Restore.class,
+ SweepCommand.class,
         })
 public final class WalletCommand {
     @Command(name = "create", description = "Create a wallet with a new key.")
@@ -103,17 +105,17 @@ public final class WalletCommand {
     @Command(
             name = "sync",
             description =
-                    "Run the wallet's maintenance: recover unused ranges and failed taps, repeat pending transfers, "
+                    "Run the wallet's maintenance: release the coins of abandoned taps, merge locks, repeat pending transfers, "
                             + "renew and reclaim expiring locks, and leave a retired or compromised committee.")
     static final class Synchronize extends WalletSubcommand {
-        @Option(names = "--wait", description = "Repeat after each confirmation until no funds are pending.")
+        @Option(names = "--wait", description = "Repeat until abandoned taps are released and no funds are pending.")
         private boolean waiting;
 
         @Override
         void execute() {
             try (Wallet wallet = openWallet()) {
                 if (waiting) {
-                    finishMaintenance(wallet);
+                    createWaiter(wallet).finishMaintenance();
                 } else {
                     wallet.synchronize();
                 }

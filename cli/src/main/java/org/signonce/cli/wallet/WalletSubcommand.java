@@ -1,9 +1,9 @@
 package org.signonce.cli.wallet;
 
+import org.signonce.client.wallet.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
@@ -114,28 +114,23 @@ abstract class WalletSubcommand implements Callable<Integer> {
         return deployment;
     }
 
-    /** Returns a timeout that covers the confirmation of a batch several times. */
-    Duration getConfirmationTimeout() {
-        return Duration.ofMillis(3 * readNetwork().parameters().getSettlementMarginMillis() + 30_000);
+    FundsWaiter createWaiter(Wallet wallet) {
+        return new FundsWaiter(wallet, readNetwork().parameters(), output);
     }
 
-    /** Runs maintenance after each confirmation until no funds are pending. */
-    void finishMaintenance(Wallet wallet) {
-        while (wallet.synchronize().pending() > 0) {
-            output.printProgress("Waiting for the ledger to confirm the pending funds");
-            wallet.awaitPendingFunds(getConfirmationTimeout());
-        }
-    }
-
-    /** Calls {@code signer}, and once more after maintenance if the funds are in too many locks or partly moved. */
-    <T> T signWithMergedFunds(Wallet wallet, Supplier<T> signer) {
+    /** Calls {@code signer}, and once more after maintenance if funds are missing, since that receives, releases and merges. */
+    <T> T signWithCurrentFunds(Wallet wallet, Supplier<T> signer) {
         try {
             return signer.get();
         } catch (WalletException exception) {
-            if (exception.getCode() != WalletException.Code.FRAGMENTED_FUNDS) {
+            boolean lacksFunds = switch (exception.getCode()) {
+                case INSUFFICIENT_FUNDS, FRAGMENTED_FUNDS, AWAITING_RECLAIM -> true;
+                case PAYMENT_ID_REUSED, REFUSED, NO_COMMITTEE -> false;
+            };
+            if (!lacksFunds) {
                 throw exception;
             }
-            finishMaintenance(wallet);
+            createWaiter(wallet).finishShortWaits();
             return signer.get();
         }
     }
@@ -156,7 +151,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
         TextTable locks = new TextTable("lock", "committee", "amount", "signed", "fallback time", "state");
         for (Balance.LockSummary lock : balance.locks()) {
             locks.addRow(
-                    abbreviateHash(lock.lockId()),
+                    abbreviateHex(lock.lockId()),
                     lock.committeeId(),
                     lock.amount(),
                     lock.nextOffset(),
@@ -170,18 +165,20 @@ abstract class WalletSubcommand implements Callable<Integer> {
         if (balance.owed() > 0) {
             text.append("%nMerchants owe a further %d for reversed payments.".formatted(balance.owed()));
         }
+        for (Wait wait : balance.waits()) {
+            text.append("%n%s.".formatted(wait.describe()));
+        }
         for (WaitingRange waiting : balance.waitingRanges()) {
             text.append("%nThe range [%d, %d) of lock %s is waiting: %s."
                     .formatted(
                             waiting.range().offset(),
                             waiting.range().end(),
-                            abbreviateHash(waiting.range().lockId()),
+                            abbreviateHex(waiting.range().lockId()),
                             waiting.reason().getDescription()));
         }
         output.printResult(balance, text.toString());
     }
 
-    private static String abbreviateHash(Hash hash) {
-        return hash.toString().substring(0, 12);
+    static String abbreviateHex(Object hashOrKey) { return hashOrKey.toString().substring(0, 12);
     }
 }

@@ -1,5 +1,8 @@
 package org.signonce.client.terminal;
 
+import org.signonce.runtime.rpc.CallResult;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,9 +44,11 @@ public final class TerminalHost {
     private final GatewayRouter router;
     private final GatewayClient client;
     private final PaymentDispatcher dispatcher;
+    private final PaymentFinder finder;
     private final IntentLog intents;
     private final ReversalQueue reversals;
 
+    private @Nullable SuccessorIds successors;
     private int undecidedTapCount;
     private int pendingReversalCount;
 
@@ -55,7 +60,8 @@ public final class TerminalHost {
         this.router = new GatewayRouter(environment, directory, config.acquirer());
         this.client = new GatewayClient(environment);
         this.dispatcher = new PaymentDispatcher(environment, router, MIN_HEDGE_DELAY_MILLIS);
-        this.intents = new IntentLog(environment, config.flushIntervalMicros());
+        this.finder = new PaymentFinder(environment, router, client);
+ this.intents = new IntentLog(environment, config.flushIntervalMicros());
         this.reversals =
                 new ReversalQueue(environment, directory.parameters().networkId(), router, this::finishReversal);
     }
@@ -68,9 +74,16 @@ public final class TerminalHost {
             CredentialSource credentials,
             TerminalObserver observer) {
         TerminalHost host = new TerminalHost(environment, directory, config, observer);
-        host.intents
-                .recover(directory.parameters().networkId())
-                .forEach((intentId, signedSpend) -> host.resumeReversal(intentId, signedSpend, credentials));
+        host.recoverIntents(directory, credentials);
+        return host;
+    }
+
+    /** Like {@link #open} for one terminal, which also detects an outdated copy of its log: see {@link SuccessorIds}. */
+    public static TerminalHost openSingle(Environment environment, NetworkDirectory directory, TerminalConfig config, GatewayCredential credential) {
+        TerminalHost host = new TerminalHost(environment, directory, config, TerminalObserver.NONE);
+        host.successors = new SuccessorIds(environment, directory.parameters().networkId(), host.finder);
+        host.recoverIntents(directory, (merchant, terminalId) ->
+                merchant.equals(credential.merchant()) && terminalId == credential.terminalId() ? credential : null);
         return host;
     }
 
@@ -89,7 +102,9 @@ public final class TerminalHost {
 
     /** Issues an invoice with a fresh payment ID. The host keeps no state for it, so an unused tap costs nothing. */
     public Tap beginTap(GatewayCredential terminal, long amount) {
-        PaymentId paymentId = PaymentId.createRandom(terminal.terminalId(), environment.getRandom());
+        PaymentId paymentId = successors == null
+                ? PaymentId.createRandom(terminal.terminalId(), environment.getRandom())
+                : successors.createPaymentId(terminal);
         return new Tap(terminal, new Invoice(terminal.merchant(), amount, paymentId));
     }
 
@@ -145,6 +160,11 @@ public final class TerminalHost {
         callWithFailover(client::getPaymentStatus, request, request.spend(), timeout, 0, callback);
     }
 
+    /** Finds the spend of a tap, and waits up to {@code timeout} for it to reach the ledger. */
+    public void findPayment(PaymentLookup lookup, Duration timeout, Consumer<CallResult<Spend>> callback) {
+        finder.findPayment(lookup, /* awaitsArrival= */ true, environment.getMonotonicMillis() + timeout.toMillis(), callback);
+    }
+
     /** Returns the number of reversals that have no receipt yet. */
     public int getPendingReversalCount() {
         return pendingReversalCount;
@@ -162,6 +182,14 @@ public final class TerminalHost {
     /** Runs {@code onDurable} when the log holds every event so far. */
     public void awaitDurable(Runnable onDurable) {
         intents.awaitDurable(onDurable);
+    }
+
+    private void recoverIntents(NetworkDirectory directory, CredentialSource credentials) {
+        Map<Long, SignedSpend> recovered = intents.recover(directory.parameters().networkId());
+        int uncheckedCount = recovered.size() - SuccessorIds.MAX_CHECKED_INTENTS;
+        for (Map.Entry<Long, SignedSpend> intent : recovered.entrySet()) {
+            resumeReversal(intent.getKey(), intent.getValue(), credentials, uncheckedCount-- <= 0);
+        }
     }
 
     private boolean hasMemory() {
@@ -188,7 +216,12 @@ public final class TerminalHost {
         undecidedTapCount--;
 
         if (outcome.isAccepted()) {
-            intents.closeIntent(attempt.intentId, () -> attempt.callback.accept(TapResult.ACCEPTED));
+            intents.closeIntent(attempt.intentId, () -> {
+                if (successors != null) {
+                    successors.recordAcceptance(tap.getInvoice().paymentId());
+                }
+                attempt.callback.accept(TapResult.ACCEPTED);
+            });
         } else if (outcome.refusal() != null) {
             failTap(tap, attempt, new TapResult(TapResult.Status.REFUSED, outcome.refusal(), true));
         } else {
@@ -203,7 +236,7 @@ public final class TerminalHost {
         attempt.callback.accept(result);
     }
 
-    private void resumeReversal(long intentId, SignedSpend signedSpend, CredentialSource credentials) {
+    private void resumeReversal(long intentId, SignedSpend signedSpend, CredentialSource credentials, boolean isRecent) {
         PaymentId paymentId = signedSpend.spend().paymentId();
         GatewayCredential credential =
                 credentials.findCredential(signedSpend.spend().payee().key(), paymentId.terminalId());
@@ -214,7 +247,18 @@ public final class TerminalHost {
         }
         pendingReversalCount++;
         observer.onIntentRecovered(signedSpend);
-        reversals.add(intentId, new ReversalRequest(credential, signedSpend, List.of()));
+        Consumer<Boolean> finisher = wasAccepted -> {
+            if (wasAccepted) {
+                intents.closeIntent(intentId, () -> pendingReversalCount--);
+            } else {
+                reversals.add(intentId, new ReversalRequest(credential, signedSpend, List.of()));
+            }
+        };
+        if (successors != null && isRecent) {
+            successors.checkAcceptance(credential, paymentId, finisher);
+        } else {
+            finisher.accept(false);
+        }
     }
 
     private void finishReversal(ReversalQueue.Reversal reversal, SettlementOutcome outcome) {

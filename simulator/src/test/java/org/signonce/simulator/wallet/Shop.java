@@ -75,7 +75,7 @@ final class Shop {
                 ledger.issueFunds(key.getPublicKey(), amount);
                 await(wallet.fund(amount));
             }
-            awaitBalance(balance -> balance.pending() == 0, Duration.ofSeconds(5));
+            awaitBalance(balance -> balance.pending() == 0, Duration.ofMillis(3_000 + testbed.directory.parameters().getSettlementMarginMillis()));
             return this;
         }
 
@@ -88,6 +88,11 @@ final class Shop {
             }
             assertThat(balance).matches(condition);
             return balance;
+        }
+
+        /** Calls nothing that contacts the network, so only the wallet's own maintenance can meet the condition. */
+        void expectSpendable(long amount, Duration timeout) {
+            simulation.runUntil(() -> wallet.getBalance().spendable() == amount, timeout);
         }
 
         /** Returns the sum of the balance's amounts. */

@@ -15,13 +15,13 @@ class WalletClockTest {
 
     @ParameterizedTest
     @CsvSource({"-10,false", "-10,true", "10,false", "10,true"})
-    void abandonedTapIsRecoveredAfterTheRecoveryDelayAndNotBefore(long offsetDays, boolean restarts) {
+    void abandonedTapIsRecoveredAfterTheReleaseDelayAndNotBefore(long offsetDays, boolean restarts) {
         stepWallClock(offsetDays, restarts);
         device.signUnusedPayment(300);
         device.machine.setWallClockOffset(Duration.ZERO);
 
         assertThat(device.synchronizeRepeatedly(5, 1_000).unsettled()).isEqualTo(300);
-        assertThat(device.synchronizeRepeatedly(15, 1_000).account()).isEqualTo(300);
+        assertThat(device.synchronizeRepeatedly(4, 1_000).spendable()).isEqualTo(1_000);
     }
 
     @ParameterizedTest

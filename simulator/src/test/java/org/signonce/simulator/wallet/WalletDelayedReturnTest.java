@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.wallet.Balance;
-import org.signonce.client.wallet.WaitingRange;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
@@ -15,7 +14,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.simulator.network.NetworkScenario;
 
-/** Money that a wallet cannot get back by a recovery spend. */
+/** Money that a wallet gets back late, or only through a release. */
 class WalletDelayedReturnTest {
     private static final int WINDOW_BATCHES =
             (int) (NetworkScenario.ACCEPT_MARGIN_MILLIS / NetworkScenario.BATCH_INTERVAL_MILLIS);
@@ -40,9 +39,9 @@ class WalletDelayedReturnTest {
         device.awaitBalance(balance -> balance.owed() == 0 && balance.account() == 300, Duration.ofSeconds(5));
     }
 
-    /** Operators report only the spend's ID, and a completion needs its bytes. */
+    /** A release needs only the spend's ID, which the operators report. */
     @Test
-    void restoredWalletReclaimsAVoidedTapThatNoGatewayCompletes() {
+    void restoredWalletReleasesAVoidedTapThatNoGatewayCompletes() {
         Shop shop = new Shop(
                 1,
                 NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, 120_000)
@@ -54,11 +53,7 @@ class WalletDelayedReturnTest {
         lost.machine.losePower();
 
         Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
-        assertThat(restored.synchronizeRepeatedly(15, 700).waitingRanges())
-                .extracting(WaitingRange::reason)
-                .containsExactly(WaitingRange.Reason.HELD_BY_OPERATORS);
-        restored.synchronizeRepeatedly(80, 700);
-        restored.awaitBalance(balance -> balance.account() == 700, Duration.ofSeconds(60));
+        assertThat(restored.synchronizeRepeatedly(10, 700).spendable()).isEqualTo(700);
     }
 
     /** Four of seven operators hold the transfer, so no other spend of its coins can be certified. */

@@ -53,7 +53,7 @@ class WalletInvoiceTest {
                 shop.await(restored.wallet.pay(new Invoice(paid.payee().key(), 280, paid.paymentId())));
 
         assertThat(shop.submitToGateway(repeated).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
-        assertThat(restored.synchronizeRepeatedly(15, 99_720).account()).isEqualTo(280);
+        assertThat(restored.synchronizeRepeatedly(15, 99_720).spendable()).isEqualTo(99_720);
         assertThat(shop.getMerchantBalance()).isEqualTo(280);
     }
 
@@ -66,7 +66,7 @@ class WalletInvoiceTest {
         shop.await(Futures.collect(invoices.stream().map(device.wallet::pay).toList()));
         shop.runBatches(12);
         shop.await(device.wallet.synchronize());
-        device.awaitBalance(balance -> balance.account() == 1_100, Duration.ofSeconds(10));
+        device.awaitBalance(balance -> balance.spendable() == 100_000, Duration.ofSeconds(10));
         shop.await(device.wallet.awaitDurable());
 
         device.restartAfterPowerLoss();

@@ -1,5 +1,8 @@
 package org.signonce.simulator.wallet;
 
+import org.signonce.client.wallet.WalletException;
+import org.signonce.client.wallet.Wait;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -63,6 +66,32 @@ class WalletLifeCycleTest {
         assertThat(shop.ledger.getAccount(device.key.getPublicKey()).balance()).isZero();
         shop.runBatches(6);
         assertThat(shop.ledger.getAccount(device.key.getPublicKey()).balance()).isEqualTo(900);
+
+        device.restartAfterPowerLoss();
+        assertThat(device.synchronizeRepeatedly(5, 900).account()).isEqualTo(900); }
+
+    /** The wallet comes online inside the accept margin, or after the fallback time. */
+    @ParameterizedTest
+    @ValueSource(longs = {-20_000, 20_000})
+    void walletThatWasOfflineTooLongSaysWhatItWaitsForAndPaysAgainByItself(long offsetMillis) {
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop.Device device = shop.createWallet(WalletConfig.DEFAULT).fundLocks(1_000);
+        shop.ledger.issueFunds(device.key.getPublicKey(), 77);
+        device.payAccepted(100);
+        device.machine.losePower();
+        shop.simulation.runFor(Duration.ofMillis(SHORT_LIFETIME_MILLIS + offsetMillis));
+        device.restartAfterPowerLoss();
+
+        Wait wait = shop.await(device.wallet.refresh()).waits().getFirst();
+
+        assertThat(wait).extracting(Wait::reason, Wait::amount).containsExactly(Wait.Reason.FALLBACK_TIME, 900L);
+        assertThatThrownBy(() -> device.signUnusedPayment(10))
+                .hasMessageContaining("900 is in an expired lock")
+                .extracting("code")
+                .isEqualTo(WalletException.Code.AWAITING_RECLAIM);
+        shop.simulation.runFor(Duration.ofMillis(wait.remainingMillis() + 2_000));
+        assertThat(device.wallet.getBalance()).extracting("spendable", "account").containsExactly(900L, 77L);
+        device.payAccepted(900);
     }
 
     /** Operator 0 reports offset 0 or the maximum, by seed. The last payment is known to the guarantors alone. */
@@ -92,7 +121,7 @@ class WalletLifeCycleTest {
         shop.runBatches(30);
         assertThat(restored.wallet.getBalance())
                 .extracting("spendable", "account", "awaitingReclaim")
-                .containsExactly(540L, 50L, 0L);
+                .containsExactly(590L, 0L, 0L);
         assertThat(shop.getMerchantBalance()).isEqualTo(410);
     }
 

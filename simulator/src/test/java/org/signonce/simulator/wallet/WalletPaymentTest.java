@@ -49,9 +49,8 @@ class WalletPaymentTest {
                 .extracting("code")
                 .isEqualTo(WalletException.Code.FRAGMENTED_FUNDS);
 
-        assertThat(shop.await(device.wallet.synchronize()).spendable()).isEqualTo(100);
-        device.awaitBalance(balance -> balance.spendable() == 200, Duration.ofSeconds(5));
-        device.payAccepted(150);
+        assertThat(shop.await(device.wallet.synchronize()).spendable()).isEqualTo(200);
+ device.payAccepted(200);
     }
 
     @Test
@@ -137,7 +136,7 @@ class WalletPaymentTest {
         shop.runBatches(40);
         assertThat(device.wallet.getBalance())
                 .extracting("spendable", "account", "unsettled", "pending", "awaitingReclaim")
-                .containsExactly(500L, 300L, 0L, 0L, 0L);
+                .containsExactly(800L, 0L, 0L, 0L, 0L);
         assertThat(shop.getMerchantBalance()).isEqualTo(200);
     }
 
@@ -211,7 +210,7 @@ class WalletPaymentTest {
         shop.simulation.runFor(Duration.ofMillis(2_500));
 
         assertThat(List.of(abortedAmount, acceptedAmount)).doesNotContain(0L);
-        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(abortedAmount);
+        assertThat(shop.await(device.wallet.refresh()).spendable()).isEqualTo(10_000 - acceptedAmount);
         assertThat(shop.getMerchantBalance()).isEqualTo(acceptedAmount);
     }
 
@@ -231,7 +230,7 @@ class WalletPaymentTest {
         shop.restartTerminalAfterPowerLoss();
         shop.runBatches(2);
 
-        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(280);
+        assertThat(shop.await(device.wallet.refresh()).spendable()).isEqualTo(1_000);
         assertThat(shop.getMerchantBalance()).isZero();
     }
 

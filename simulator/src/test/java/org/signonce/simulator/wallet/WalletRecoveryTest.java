@@ -1,10 +1,10 @@
 package org.signonce.simulator.wallet;
 
+import org.signonce.protocol.api.ledger.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,20 +17,17 @@ import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WaitingRange;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
-import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.runtime.Cancellable;
-import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
-import org.signonce.runtime.simulated.SimulatedNetwork;
 import org.signonce.simulator.network.NetworkScenario;
 
 /** Coins that were signed and did not settle: after a failed tap, a restore, or a conflict between two devices. */
 class WalletRecoveryTest {
-    /** A spend to the owner would get four votes and leave the tap three, so neither could settle. */
+    /** Three holders and two liars could be a certificate, so no release is safe before the reversal. */
     @Test
     void waitsForTheReversalOfATapThatThreeOfSevenOperatorsHold() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
@@ -47,41 +44,25 @@ class WalletRecoveryTest {
 
         shop.simulation.getNetwork().heal();
         assertThat(device.synchronizeRepeatedly(15, 1_000))
-                .extracting("account", "waitingRanges")
-                .containsExactly(700L, List.of());
+                .extracting("spendable", "waitingRanges").containsExactly(1_000L, List.of());
     }
 
-    /** A second attempt would race the completion, for which the operators have been unreachable just as long. */
     @Test
-    void doesNotRepeatARecoverySpendOnceItsTapIsReversed() {
+    void reversalThatArrivesAfterTheReleaseReturnsNothingMore() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
-        SimulatedNetwork network = shop.simulation.getNetwork();
-        network.isolate(List.of(shop.terminalMachine.getEndpoint()));
-        failTap(shop, device, 700);
-        shop.runBatches(12);
-        Cancellable voteLoss = network.dropMessages(message ->
-                message.hasMethod(GuarantorMethods.VOTE) || message.hasMethod(GuarantorMethods.MARK_REVERSED));
-        assertThat(shop.await(device.wallet.synchronize()).pending()).isEqualTo(700);
-        network.heal();
-        shop.runBatches(15);
+        shop.simulation.getNetwork().isolate(List.of(shop.terminalMachine.getEndpoint()));
+        Payment payment = failTap(shop, device, 700);
+        assertThat(device.synchronizeRepeatedly(10, 1_000).spendable()).isEqualTo(1_000);
 
-        List<Message> submissions = new ArrayList<>();
-        network.addObserver(message -> {
-            if (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)) {
-                submissions.add(message);
-            }
-        });
-        assertThat(device.synchronizeRepeatedly(1, 1_000).waitingRanges())
-                .extracting(WaitingRange::reason)
-                .containsExactly(WaitingRange.Reason.COMPLETING_REVERSAL);
-        voteLoss.cancel();
-        assertThat(device.synchronizeRepeatedly(10, 1_000).account()).isEqualTo(700);
-        assertThat(submissions).isEmpty();
+        shop.simulation.getNetwork().heal();
+
+        assertThat(device.synchronizeRepeatedly(20, 1_000).spendable()).isEqualTo(1_000);
+        assertThat(shop.ledger.getSpendStatus(payment.spend()).reversal()).isNotNull();
     }
 
     @Test
-    void signsNoRecoveryUntilFiveOperatorsAreClear() {
+    void releasesNothingUntilFiveOperatorsDenyTheTap() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         shop.recordAt(device.signUnusedPayment(700), 0);
@@ -94,7 +75,7 @@ class WalletRecoveryTest {
                 .containsExactly(WaitingRange.Reason.NO_QUORUM);
 
         shop.simulation.getNetwork().heal();
-        assertThat(device.synchronizeRepeatedly(10, 1_000).account()).isEqualTo(700);
+        assertThat(device.synchronizeRepeatedly(10, 1_000).spendable()).isEqualTo(1_000);
     }
 
     @ParameterizedTest
@@ -111,7 +92,7 @@ class WalletRecoveryTest {
         Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
         assertThat(restored.synchronizeRepeatedly(15, 9_700))
                 .extracting("spendable", "account")
-                .containsExactly(4_500L, 5_200L);
+                .containsExactly(9_700L, 0L);
     }
 
     /** The liars report random offsets and records. */
@@ -130,10 +111,10 @@ class WalletRecoveryTest {
 
         assertThat(shop.restoreWallet(lost.key, Shop.MANUAL).synchronizeRepeatedly(15, 900))
                 .extracting("spendable", "account")
-                .containsExactly(400L, 500L);
+                .containsExactly(900L, 0L);
     }
 
-    /** The recovery spend is derived from its range, so the restored wallet repeats the one that four operators hold. */
+    /** Four operators have recorded the release, which tells the restored wallet that the range is signed. */
     @Test
     void restoredWalletFinishesTheRecoveryOfTheLostOne() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
@@ -141,14 +122,14 @@ class WalletRecoveryTest {
         lost.signUnusedPayment(700);
         shop.runBatches(12);
         Cancellable voteLoss = dropRequests(shop, "operator-4", "operator-5", "operator-6");
-        assertThat(shop.await(lost.wallet.synchronize()).pending()).isEqualTo(700);
+        assertThat(shop.await(lost.wallet.synchronize()).unsettled()).isEqualTo(700);
         lost.machine.losePower();
         shop.runBatches(10);
         voteLoss.cancel();
 
         assertThat(shop.restoreWallet(lost.key, Shop.MANUAL).synchronizeRepeatedly(20, 1_000))
                 .extracting("spendable", "account")
-                .containsExactly(300L, 700L);
+                .containsExactly(1_000L, 0L);
     }
 
     /** Two operators hold a spend of almost the whole lock, which is what two liars would report. */
@@ -178,8 +159,8 @@ class WalletRecoveryTest {
 
         assertThat(second.synchronizeRepeatedly(2, 850))
                 .extracting("spendable", "account")
-                .containsExactly(150L, 700L);
-        assertThat(first.synchronizeRepeatedly(1, 850).spendable()).isEqualTo(150);
+                .containsExactly(850L, 0L);
+        assertThat(first.synchronizeRepeatedly(1, 850).spendable()).isEqualTo(850);
     }
 
     /** The spends before the rollback have not reached the ledger, so only the guarantors know the offset. */
@@ -200,29 +181,32 @@ class WalletRecoveryTest {
     }
 
     @Test
-    void onlyTheOverlapOfASplitRaceAwaitsTheReclaim() {
+    void overlapOfASplitRaceWaitsOnlyForTheReversalOfItsLargestSpend() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
         Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
         Shop.Device third = shop.restoreWallet(first.key, Shop.MANUAL);
         shop.await(second.wallet.refresh());
         shop.await(third.wallet.refresh());
-        shop.recordAt(first.signUnusedPayment(100), 0, 1, 2);
+        Payment largest = first.signUnusedPayment(100);
+ shop.recordAt(largest, 0, 1, 2);
         shop.recordAt(third.signUnusedPayment(100), 3, 4);
         shop.recordAt(second.signUnusedPayment(800), 5, 6);
 
         Balance balance = second.synchronizeRepeatedly(15, 1_000);
         assertThat(balance)
-                .extracting("spendable", "account", "awaitingReclaim")
-                .containsExactly(200L, 700L, 100L);
+                .extracting("spendable", "unsettled").containsExactly(900L, 100L);
         assertThat(balance.waitingRanges())
                 .extracting(WaitingRange::reason)
-                .containsExactly(WaitingRange.Reason.CONFLICT);
+                .containsExactly(WaitingRange.Reason.HELD_BY_OPERATORS);
+
+        shop.ledger.submitOperation(new Operation.Reverse(largest.spend()), shop.merchantKey);
+        assertThat(second.synchronizeRepeatedly(1, 1_000).spendable()).isEqualTo(1_000);
     }
 
     /** The coins [100, 150) are held by the spends [50, 150) and [100, 200), which both overlap settled coins. */
     @Test
-    void coinsThatOnlySpendsOfSettledCoinsHoldAwaitTheReclaim() {
+    void releasesCoinsThatOnlySpendsOfSettledCoinsHold() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
         Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
@@ -235,7 +219,7 @@ class WalletRecoveryTest {
 
         assertThat(first.synchronizeRepeatedly(15, 750))
                 .extracting("unsettled", "awaitingReclaim")
-                .containsExactly(0L, 50L);
+                .containsExactly(0L, 0L);
     }
 
     @Test
@@ -249,7 +233,7 @@ class WalletRecoveryTest {
         assertThatThrownBy(() -> shop.await(second.wallet.send(shop.credential.merchant(), 800)))
                 .extracting("code")
                 .isEqualTo(WalletException.Code.REFUSED);
-        assertThat(second.synchronizeRepeatedly(15, 900).account()).isEqualTo(700);
+        assertThat(second.synchronizeRepeatedly(15, 900).spendable()).isEqualTo(900);
     }
 
     /** Three colluders certify both spends, so the second is paid its other 700 from the lock and claims 100. */
@@ -297,17 +281,17 @@ class WalletRecoveryTest {
     }
 
     @Test
-    void countsARecoveredRangeOnceUntilItIsConfirmed() {
+    void countsAReleasedRangeOnceUntilItIsConfirmed() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 4);
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         device.signUnusedPayment(700);
 
-        assertThat(device.synchronizeRepeatedly(20, 1_000).account()).isEqualTo(700);
+        assertThat(device.synchronizeRepeatedly(20, 1_000).spendable()).isEqualTo(1_000);
     }
 
     @ParameterizedTest
     @CsvSource({"3, 5", "5, 7"})
-    void completesAVoidedTapThatEveryGatewayHasLost(int threshold, int size) {
+    void releasesAVoidedTapThatEveryGatewayHasLost(int threshold, int size) {
         Shop shop = Shop.createWithCommittees(1, threshold, size, 1, 1);
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         List<SimulatedMachine> gateways = shop.testbed.directory.gatewayGroups().getFirst().members().stream()
@@ -327,8 +311,24 @@ class WalletRecoveryTest {
         shop.runBatches(20);
         assertThat(shop.ledger.getSpendStatus(payment.spend()).certificate()).isNull();
 
-        assertThat(device.synchronizeRepeatedly(5, 1_000).account()).isEqualTo(700);
-        assertThat(shop.ledger.getSpendStatus(payment.spend()).certificate()).isNotNull();
+        assertThat(device.synchronizeRepeatedly(5, 1_000).spendable()).isEqualTo(1_000);
+    }
+
+    /** Three operators hold a tap of another device, so the merge gets four votes and can never be certified. */
+    @Test
+    void voidsAndReleasesAMergeWhoseVotesSplit() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(10, 10, 10, 10, 10, 100, 100);
+        Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
+        shop.await(second.wallet.refresh());
+        Payment tap = second.signUnusedPayment(250);
+        shop.recordAt(tap, 0, 1, 2);
+        shop.ledger.submitOperation(new Operation.Reverse(tap.spend()), shop.merchantKey);
+
+        assertThat(first.synchronizeRepeatedly(1, 250).spendable()).isLessThan(250);
+
+        assertThat(first.synchronizeRepeatedly(20, 250).spendable()).isEqualTo(250);
+        first.payAccepted(250);
     }
 
     private static Cancellable dropRequests(Shop shop, String... operators) {

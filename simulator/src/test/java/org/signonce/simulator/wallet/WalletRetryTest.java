@@ -1,5 +1,11 @@
 package org.signonce.simulator.wallet;
 
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.protocol.crypto.SigningKey;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.signonce.client.wallet.Payout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,6 +54,49 @@ class WalletRetryTest {
         assertThat(sender.wallet.getBalance().spendable()).isEqualTo(600);
         shop.await(sender.wallet.send(key, 400, "order-2"));
         recipient.awaitBalance(balance -> balance.spendable() == 800, Duration.ofSeconds(20));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendWithoutARequestIdThatIsRepeatedAfterAPendingResultPaysOnce(boolean settlesBeforeTheRetry) {
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        PublicKey key = shop.credential.merchant();
+        shop.isolate("operator-0", "operator-1", "operator-2");
+        Transfer pending = shop.await(sender.wallet.send(key, 400));
+        assertThat(pending.isAccepted()).isFalse();
+        sender.restartAfterPowerLoss();
+        shop.simulation.getNetwork().heal();
+        shop.runBatches(5);
+        if (settlesBeforeTheRetry) {
+            shop.await(sender.wallet.synchronize());
+            sender.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(20));
+        }
+
+        assertThat(shop.await(sender.wallet.send(key, 400)))
+                .extracting(Transfer::spend, Transfer::isAccepted)
+                .containsExactly(pending.spend(), true);
+        assertThat(shop.await(sender.wallet.send(key, 400)).spend()).isNotEqualTo(pending.spend());
+        assertThat(sender.wallet.getBalance().spendable()).isEqualTo(200);
+    }
+
+    @Test
+    void payoutThatAPowerLossInterruptsPaysEachRecipientOnce() {
+        Shop.Device sender = shop.createWallet(WalletConfig.DEFAULT).fundLocks(10_000);
+        List<Payout> payouts = Stream.generate(() -> new Payout(SigningKey.generate(shop.testbed.random).getPublicKey(), 10)).limit(600).toList();
+        var _ = sender.wallet.sendAll(payouts, "wages");
+        shop.simulation.runUntil(() -> sender.wallet.getBalance().spendable() < 6_000, Duration.ofSeconds(10));
+        sender.restartAfterPowerLoss();
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(shop.await(sender.wallet.sendAll(payouts, "wages"))).hasSize(600).allMatch(Payout.Result::isAccepted);
+            assertThat(sender.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(5)).spendable()).isEqualTo(4_000);
+            sender.restartAfterPowerLoss();
+        }
+
+        List<Payout> partlyCovered = List.of(new Payout(shop.credential.merchant(), 4_001), payouts.getFirst());
+        assertThat(shop.await(sender.wallet.sendAll(partlyCovered, "bonus")))
+                .extracting(Payout.Result::isAccepted)
+                .containsExactly(false, true);
     }
 
     @ParameterizedTest
