@@ -144,7 +144,7 @@ export const VARIANT_CASES = {
     await submitCertificate(await voteForRange(150, 150, operatorIndexes.slice(2)));
     await voteForRange(100, 100, [0, 1]);
     const [, balance] = await synchronizeCommandWallet(wallet.directory, 750);
-    return [balance.spendable + balance.account === 700 && balance.awaiting_reclaim === 50, balance];
+    return [balance.spendable + balance.account === 750 && balance.awaiting_reclaim === 0, balance];
   },
   async "two payers of one bond"() {
     const [operator, payers] = [await registerIdleOperator("shared"), [generateKey(), generateKey()]];

@@ -1,5 +1,6 @@
 package org.signonce.client;
 
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.PaymentId;
 import org.signonce.runtime.rpc.CallResult;
 import java.nio.file.Path;

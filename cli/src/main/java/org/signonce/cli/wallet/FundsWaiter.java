@@ -1,5 +1,6 @@
 package org.signonce.cli.wallet;
 
+import org.signonce.client.wallet.Wait;
 import java.time.Duration;
 import org.signonce.client.wallet.Balance;
 import org.signonce.cli.common.Output;
@@ -52,6 +53,11 @@ final class FundsWaiter {
                     return balance.pending() == 0;
                 },
                 Duration.ofMillis(3 * parameters.getSettlementMarginMillis() + 30_000));
+    }
+
+    private static boolean hasShortWait(Balance balance) {
+        long orderedAmount = balance.waitingRanges().stream().mapToLong(waiting -> waiting.range().amount()).sum();
+        return balance.sumWaits(Wait.Reason.NEW_LOCK) > 0 || balance.unsettled() > orderedAmount;
     }
 
     private void printProgress(Balance balance) {

@@ -1,10 +1,11 @@
 package org.signonce.cli.wallet;
 
+import picocli.CommandLine.Option;
 import java.util.List;
 import java.util.Locale;
 import org.signonce.cli.common.TextTable;
 import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.ledger.state.Command;
+import picocli.CommandLine.Command;
 import java.time.Instant;
 import org.signonce.client.wallet.HistoryEntry;
 import java.util.Map;

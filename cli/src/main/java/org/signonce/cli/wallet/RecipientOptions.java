@@ -1,5 +1,7 @@
 package org.signonce.cli.wallet;
 
+import picocli.CommandLine.Option;
+import org.signonce.cli.common.SelfCheckingKeys;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.cli.common.ExitCode;

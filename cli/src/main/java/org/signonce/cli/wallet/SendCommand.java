@@ -1,5 +1,6 @@
 package org.signonce.cli.wallet;
 
+import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

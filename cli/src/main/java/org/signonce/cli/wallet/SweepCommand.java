@@ -1,8 +1,10 @@
 package org.signonce.cli.wallet;
 
+import picocli.CommandLine.Mixin;
+import java.util.StringJoiner;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.client.wallet.Sweep;
-import org.signonce.ledger.state.Command;
+import picocli.CommandLine.Command;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.CommandException;
 import org.signonce.client.Wallet;

@@ -1,5 +1,6 @@
 package org.signonce.client.terminal;
 
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import java.time.Duration;
 import java.util.function.Predicate;
 import java.util.function.Consumer;

@@ -1,5 +1,6 @@
 package org.signonce.client.terminal;
 
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.slf4j.LoggerFactory;
 import java.util.function.Consumer;
 import org.signonce.protocol.crypto.Hash;

@@ -1,5 +1,6 @@
 package org.signonce.client.terminal;
 
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.runtime.rpc.CallResult;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,7 @@
 package org.signonce.client.wallet;
 
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package org.signonce.client.wallet;
 
+import org.signonce.protocol.api.ledger.Funds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -18,6 +18,7 @@ final class Maintenance {
     private static final int MAX_STEPS = 16;
 
     private static final long TRANSFER_RETRY_MILLIS = 2_000;
+ private static final long TOP_UP_DELAY_MILLIS = 1_000;
 
     private final WalletContext context;
     private final Environment environment;
@@ -52,7 +53,8 @@ final class Maintenance {
 
     /** Call this for each new spend. */
     void expectSettlement() {
-        scheduleRound(config.releaseDelay().toMillis());
+        boolean mayNeedTopUp = config.topUpThreshold() > 0 && context.store().state.accountBalance > 0;
+        scheduleRound(mayNeedTopUp ? TOP_UP_DELAY_MILLIS : config.releaseDelay().toMillis());
     }
 
     /** Starts an automatic round after at most {@code delayMillis}. */

@@ -1,5 +1,7 @@
 package org.signonce.client.wallet;
 
+import org.signonce.protocol.api.gateway.ReleaseOutcome;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import org.signonce.client.gateway.GatewayClient;
@@ -22,7 +24,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.protocol.api.ledger.Decision;
 /** Carries out the plans of {@link RecoveryPlanner}: it has the coins released that were signed and did not settle in time. */
 final class RangeRecovery {
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT = Duration.ofSeconds(6);
     private static final int MAX_GATEWAYS = 2;
     private static final int MAX_ORDERS_IN_FLIGHT = 128;
 

@@ -1,5 +1,6 @@
 package org.signonce.client.wallet;
 
+import java.util.StringJoiner;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.List;

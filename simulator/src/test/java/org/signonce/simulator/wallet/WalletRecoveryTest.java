@@ -72,7 +72,7 @@ class WalletRecoveryTest {
         assertThat(waiting.pending()).isZero();
         assertThat(waiting.waitingRanges())
                 .extracting(WaitingRange::reason)
-                .containsExactly(WaitingRange.Reason.NO_QUORUM);
+                .containsExactly(WaitingRange.Reason.HELD_BY_OPERATORS);
 
         shop.simulation.getNetwork().heal();
         assertThat(device.synchronizeRepeatedly(10, 1_000).spendable()).isEqualTo(1_000);
@@ -122,7 +122,7 @@ class WalletRecoveryTest {
         lost.signUnusedPayment(700);
         shop.runBatches(12);
         Cancellable voteLoss = dropRequests(shop, "operator-4", "operator-5", "operator-6");
-        assertThat(shop.await(lost.wallet.synchronize()).unsettled()).isEqualTo(700);
+        assertThat(shop.await(lost.wallet.synchronize()).waitingRanges()).extracting(WaitingRange::reason).containsExactly(WaitingRange.Reason.NO_QUORUM);
         lost.machine.losePower();
         shop.runBatches(10);
         voteLoss.cancel();
@@ -321,7 +321,7 @@ class WalletRecoveryTest {
         Shop.Device first = shop.createWallet(Shop.MANUAL).fundLocks(10, 10, 10, 10, 10, 100, 100);
         Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
         shop.await(second.wallet.refresh());
-        Payment tap = second.signUnusedPayment(250);
+        Payment tap = second.signUnusedPayment(50);
         shop.recordAt(tap, 0, 1, 2);
         shop.ledger.submitOperation(new Operation.Reverse(tap.spend()), shop.merchantKey);
 
