@@ -1,5 +1,9 @@
 package org.signonce.simulator.format;
 
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.client.ledger.LedgerClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.simulator.format.StoredNetwork.TIMEOUT;
 
@@ -160,7 +164,11 @@ class StoredReversalsTest {
 
     private static void checkBalances(StoredNetwork network, BlockingLedger ledger, List<Payment> reversed) {
         network.simulation.runFor(SETTLEMENT_DELAY.multipliedBy(2));
-        assertThat(ledger.getAccount(network.ownerKey.getPublicKey()).balance())
+        PublicKey owner = network.ownerKey.getPublicKey();
+        var client = new LedgerClient(network.bootClient(), network.testbed.directory).setReaderKey(() -> network.ownerKey);
+        CallResult<Funds> funds = network.simulation.await(callback -> client.watchFunds(new FundsQuery(0, owner, List.of(), 0, 0), callback));
+        // A wallet of an earlier release has no return balance, so its returns reach the account.
+        assertThat(ledger.getAccount(owner).balance() + funds.getOrThrow().returnBalance())
                 .isEqualTo(reversed.stream()
                         .mapToLong(payment -> payment.spend().amount())
                         .sum());

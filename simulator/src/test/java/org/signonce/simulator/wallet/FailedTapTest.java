@@ -30,7 +30,7 @@ class FailedTapTest {
         reversalLoss.cancel();
         shop.runBatches(6);
 
-        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(100);
+        assertEveryUnpaidCoinIsSpendable();
     }
 
     @Test
@@ -46,12 +46,12 @@ class FailedTapTest {
         reversalLoss.cancel();
         shop.runBatches(6);
 
-        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(40 * 100);
+        assertEveryUnpaidCoinIsSpendable();
     }
 
-    /** A second spend of the range could take some of the votes that the reversed one needs. */
+    /** The completion of the tap races with the release that the wallet orders. */
     @Test
-    void walletLeavesAReversedSpendToTheGatewayDuringALongOutage() {
+    void reversedSpendReturnsOnceAfterALongOutage() {
         shop.isolate("operator-0", "operator-1", "operator-2");
         failTap(_ -> false);
         shop.runBatches(15);
@@ -62,9 +62,7 @@ class FailedTapTest {
 
         shop.simulation.getNetwork().heal();
         shop.runBatches(6);
-        assertThat(shop.await(device.wallet.refresh()))
-                .extracting("account", "unsettled")
-                .containsExactly(100L, 0L);
+        assertEveryUnpaidCoinIsSpendable();
     }
 
     @Test
@@ -76,6 +74,10 @@ class FailedTapTest {
 
         assertThat(shop.requestVote(settled, 0)).extracting("code").isEqualTo(RefusalCode.CONFLICT);
         assertThat(shop.submitToGateway(settled).isAccepted()).isTrue();
+    }
+
+    private void assertEveryUnpaidCoinIsSpendable() {
+        assertThat(shop.await(device.wallet.refresh())).extracting("spendable", "unsettled").containsExactly(100_000 - shop.getMerchantBalance(), 0L);
     }
 
     private void failTap(Predicate<Message> isLost) {
