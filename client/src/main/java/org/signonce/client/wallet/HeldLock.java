@@ -98,7 +98,7 @@ final class HeldLock implements Encodable {
         settledRanges = settledRanges.add(input.offset(), input.end());
     }
 
-    void updateOverdueOffset(ReleaseTimer timer) {
+    void updateOverdueOffset(OverdueTimer timer) {
         if (timer.isOverdue(observationTime)) {
             overdueOffset = observedOffset;
         }

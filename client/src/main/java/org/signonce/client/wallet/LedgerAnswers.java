@@ -23,9 +23,9 @@ final class LedgerAnswers {
     private final WalletStore store;
     private final WalletState state;
     private final LockSchedule schedule;
-    private final ReleaseTimer timer;
+    private final OverdueTimer timer;
 
-    LedgerAnswers(WalletContext context, ReleaseTimer timer) {
+    LedgerAnswers(WalletContext context, OverdueTimer timer) {
         this.environment = context.environment();
         this.store = context.store();
         this.state = store.state;

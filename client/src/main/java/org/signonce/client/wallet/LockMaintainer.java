@@ -13,7 +13,7 @@ import org.signonce.protocol.LockTerms;
 record LockMaintainer(
         WalletContext context,
         long topUpThreshold,
-        ReleaseTimer timer,
+        OverdueTimer timer,
         WalletRefresher refresher,
         LockFunder funder,
         CommitteeFinder finder,

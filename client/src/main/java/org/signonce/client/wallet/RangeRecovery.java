@@ -32,7 +32,7 @@ final class RangeRecovery {
     private final WalletStore store;
     private final WalletState state;
     private final LockSchedule schedule;
-    private final ReleaseTimer timer;
+    private final OverdueTimer timer;
     private final LedgerClient ledger;
     private final GatewayRouter router;
     private final GatewayClient gateways;
@@ -43,7 +43,7 @@ final class RangeRecovery {
     /** The monotonic time at which background maintenance orders the waiting ranges again. */
     private long retryMillis;
 
-    RangeRecovery(WalletContext context, ReleaseTimer timer, GatewayRouter router) {
+    RangeRecovery(WalletContext context, OverdueTimer timer, GatewayRouter router) {
         this.environment = context.environment();
         this.store = context.store();
         this.state = store.state;

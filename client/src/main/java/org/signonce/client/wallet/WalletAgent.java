@@ -46,7 +46,7 @@ public final class WalletAgent {
         state = store.state;
         context = new WalletContext(environment, key, ledger, store, new LockSchedule(parameters), committees);
         signer = new SpendSigner(environment, store, key);
-        var timer = new ReleaseTimer(environment, store, config.releaseDelay(), parameters.batchIntervalMillis());
+        var timer = new OverdueTimer(environment, store, config.releaseDelay(), parameters.batchIntervalMillis());
         var poller = new CommitteePoller(environment, directory, key, state, committees);
         var router = new GatewayRouter(environment, directory, null);
         var sender = new TransferSender(environment, router, store, signer);
@@ -106,16 +106,16 @@ public final class WalletAgent {
 
     /** Returns the newest entries first, without contacting the ledger. */
     public CompletableFuture<List<HistoryEntry>> getHistory(int limit) {
-        return Futures.run(() -> new HistoryReader(context).readRecords(limit)).thenApply(HistoryReader::listEntries);
+        return Futures.run(() -> new WalletHistory(context).readRecords(limit)).thenApply(WalletHistory::listEntries);
     }
 
     /** Like {@link #getHistory}, after a refresh and with the current reversals and refunds. */
     public CompletableFuture<List<HistoryEntry>> fetchHistory(int limit) {
-        HistoryReader history = new HistoryReader(context);
+        WalletHistory history = new WalletHistory(context);
         return refresher.refresh()
                 .thenCompose(_ -> history.readRecords(limit))
                 .thenCompose(history::updateRecords)
-                .thenApply(HistoryReader::listEntries);
+                .thenApply(WalletHistory::listEntries);
     }
 
     /**

@@ -12,7 +12,7 @@ final class WalletRefresher {
     private final WalletContext context;
     private final WalletStore store;
     private final WalletState state;
-    private final ReleaseTimer timer;
+    private final OverdueTimer timer;
     private final FundsWatcher watcher;
     private final LedgerReader reader;
     private final OffsetRecovery offsetRecovery;
@@ -25,7 +25,7 @@ final class WalletRefresher {
     private @Nullable CompletableFuture<Long> recentTime;
     private long recentTimeReadMillis;
 
-    WalletRefresher(WalletContext context, ReleaseTimer timer, CommitteePoller poller, LockFunder funder, CommitteeFinder finder) {
+    WalletRefresher(WalletContext context, OverdueTimer timer, CommitteePoller poller, LockFunder funder, CommitteeFinder finder) {
         this.context = context;
         this.store = context.store();
         this.state = store.state;

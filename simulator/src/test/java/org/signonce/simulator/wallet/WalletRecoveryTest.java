@@ -328,6 +328,8 @@ class WalletRecoveryTest {
         assertThat(first.synchronizeRepeatedly(1, 250).spendable()).isLessThan(250);
 
         assertThat(first.synchronizeRepeatedly(20, 250).spendable()).isEqualTo(250);
+        // Only the second device knows the coins of its tap that the merge did not take.
+ second.synchronizeRepeatedly(2, 250); first.synchronizeRepeatedly(1, 250);
         first.payAccepted(250);
     }
 

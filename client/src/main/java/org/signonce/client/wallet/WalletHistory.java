@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import java.util.Iterator;
 import java.util.Comparator;
 /** Lists a wallet's history from its tracked spends and its {@link HistoryLog}. */
-record HistoryReader(WalletContext context) {
+record WalletHistory(WalletContext context) {
     static final int MAX_LIMIT = 10_000;
 
     /** Returns the newest records first. A spend that the wallet still tracks is pending. */

@@ -3,14 +3,14 @@ package org.signonce.client.wallet;
 import java.time.Duration;
 import org.signonce.runtime.Environment;
 /** Tells when signed coins are overdue. Ledger time is too coarse for that, and the wall clock may step. */
-final class ReleaseTimer {
+final class OverdueTimer {
     private final Environment environment;
     private final WalletStore store;
     private final long delayMillis;
     private final long batchIntervalMillis;
     private final long openedMillis;
 
-    ReleaseTimer(Environment environment, WalletStore store, Duration delay, long batchIntervalMillis) {
+    OverdueTimer(Environment environment, WalletStore store, Duration delay, long batchIntervalMillis) {
         this.environment = environment;
         this.store = store;
         this.delayMillis = delay.toMillis();
