@@ -1,8 +1,5 @@
 package org.signonce.client;
 
-import org.signonce.protocol.api.gateway.PaymentLookup;
-import org.signonce.protocol.PaymentId;
-import org.signonce.runtime.rpc.CallResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.signonce.client.terminal.Tap;
@@ -11,13 +8,16 @@ import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.wallet.Futures;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
 
 /**
  * One gate or till, with its intent log in a directory. Thread-safe; methods block. Keep it open: it reverses failed
@@ -114,7 +114,8 @@ public final class Terminal implements AutoCloseable {
      * @param merchant the merchant's own credential
      * @throws CallFailedException with {@code NOT_FOUND} if the ledger has no such payment within {@code timeout}
      */
-    public SettlementOutcome refund(GatewayCredential merchant, PaymentId paymentId, long refundId, long amount, Duration timeout) {
+    public SettlementOutcome refund(
+            GatewayCredential merchant, PaymentId paymentId, long refundId, long amount, Duration timeout) {
         CallResult<Spend> found = loop.environment()
                 .await(callback -> host.findPayment(new PaymentLookup(merchant, paymentId), timeout, callback));
         return refund(new RefundRequest(merchant, found.getOrThrow(), refundId, amount));

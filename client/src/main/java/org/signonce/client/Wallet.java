@@ -1,17 +1,17 @@
 package org.signonce.client;
 
 import java.io.IOException;
-import org.signonce.client.wallet.Payout;
-import org.signonce.client.wallet.Sweep;
-import java.util.List;
-import org.signonce.client.wallet.HistoryEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Predicate;
 import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.HistoryEntry;
+import org.signonce.client.wallet.Payout;
+import org.signonce.client.wallet.Sweep;
 import org.signonce.client.wallet.Transfer;
 import org.signonce.client.wallet.WalletAgent;
 import org.signonce.client.wallet.WalletConfig;
@@ -78,7 +78,8 @@ public final class Wallet implements AutoCloseable {
                 }
                 throw exception;
             }
-        }); }
+        });
+    }
 
     public static Wallet open(NetworkDirectory network, Path directory) {
         return open(network, directory, WalletConfig.DEFAULT);

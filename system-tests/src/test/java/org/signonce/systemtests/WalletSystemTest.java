@@ -147,7 +147,9 @@ class WalletSystemTest {
                     () -> terminal.refund(refund).state() == SettlementOutcome.State.REFUNDED);
         }
 
-        assertThat(wallet.awaitBalance(balance -> balance.spendable() > 300, TIMEOUT).spendable()).isEqualTo(550);
+        assertThat(wallet.awaitBalance(balance -> balance.spendable() > 300, TIMEOUT)
+                        .spendable())
+                .isEqualTo(550);
         assertThat(CLUSTER.getLedger().getSpendStatus(spend).refundedAmount()).isEqualTo(250);
     }
 
@@ -387,7 +389,8 @@ class WalletSystemTest {
         assertThat(payAccepted(offline, terminal, 10).committeeId()).isZero();
         assertThat(payAccepted(running, terminal, 10).committeeId()).isEqualTo(1);
 
-        assertThat(runWalletCommand("sync", commandWallet, "--wait").findValuesAsText("committee_id")).containsOnly("1");
+        assertThat(runWalletCommand("sync", commandWallet, "--wait").findValuesAsText("committee_id"))
+                .containsOnly("1");
         assertThat(getSpendable(runWalletCommand("pay", commandWallet, "--amount", 900, "--timeout-ms", 20_000)))
                 .isEqualTo(100);
     }

@@ -1,10 +1,7 @@
 package org.signonce.cli.demo;
 
-import org.signonce.client.wallet.WalletConfig;
-import org.signonce.protocol.PaymentId;
-import java.security.SecureRandom;
-import org.signonce.protocol.api.gateway.SettlementOutcome;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,13 +15,16 @@ import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
+import org.signonce.client.wallet.WalletConfig;
 import org.signonce.cluster.CommitteeQuorum;
 import org.signonce.cluster.Deployment;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.SigningKey;
@@ -40,7 +40,8 @@ final class DemoScript {
     /** Dozens of cold JVMs on two cores need far longer for their first payment than a gate would wait. */
     private static final Duration TAP_TIMEOUT = Duration.ofSeconds(20);
 
-    private static final WalletConfig WALLET_CONFIG = WalletConfig.DEFAULT.withReleaseDelay(TAP_TIMEOUT.multipliedBy(2));
+    private static final WalletConfig WALLET_CONFIG =
+            WalletConfig.DEFAULT.withReleaseDelay(TAP_TIMEOUT.multipliedBy(2));
 
     private final Deployment deployment;
     private final NetworkDirectory network;
@@ -64,7 +65,7 @@ final class DemoScript {
         SampleMerchant merchant = SampleMerchant.open(deployment);
         try (Ledger ledger = Ledger.connect(network, deployment.readIssuerKey());
                 Wallet alice = createWallet("alice");
- Wallet bob = createWallet("bob");
+                Wallet bob = createWallet("bob");
                 Wallet mallory = createWallet("mallory");
                 Terminal firstGate =
                         Terminal.open(network, workDirectory.resolve("gate-1"), merchant.issueCredential(1));
@@ -118,15 +119,18 @@ final class DemoScript {
     }
 
     private Wallet createWallet(String name) {
-        return Wallet.create(network, workDirectory.resolve(name), SigningKey.generate(new SecureRandom()), WALLET_CONFIG);
+        return Wallet.create(
+                network, workDirectory.resolve(name), SigningKey.generate(new SecureRandom()), WALLET_CONFIG);
     }
 
     /** The entry takes all of the rider's money, so the trip back is paid with the refund. */
     private void ride(Wallet rider, Terminal entry, Terminal exit, SampleMerchant merchant) {
         narrator.accept("   tap-in: gate 1 charges the maximum fare");
         PaymentId paymentId = payFare(rider, entry, MAX_FARE).spend().paymentId();
-        narrator.accept("   tap-out: the trip cost %s, so gate 2 refunds the rest by the payment ID".formatted(formatAmount(FARE)));
-        SettlementOutcome refund = exit.refund(merchant.issueMerchantCredential(), paymentId, 1, MAX_FARE - FARE, confirmationTimeout);
+        narrator.accept("   tap-out: the trip cost %s, so gate 2 refunds the rest by the payment ID"
+                .formatted(formatAmount(FARE)));
+        SettlementOutcome refund =
+                exit.refund(merchant.issueMerchantCredential(), paymentId, 1, MAX_FARE - FARE, confirmationTimeout);
         require(refund.state() == SettlementOutcome.State.REFUNDED, "the refund ended as " + refund);
         awaitSpendable(rider, MAX_FARE - FARE);
         narrator.accept("   Bob pays for the trip back with the refund");
@@ -137,10 +141,13 @@ final class DemoScript {
         long startNanos = System.nanoTime();
         wallet.awaitBalance(balance -> balance.spendable() == amount, confirmationTimeout);
         narrator.accept("   %s is spendable after %d ms"
-                .formatted(formatAmount(amount), Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
+                .formatted(
+                        formatAmount(amount),
+                        Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
     }
 
-    private Payment payFare(Wallet wallet, Terminal gate, long amount) { Tap tap = gate.beginTap(amount);
+    private Payment payFare(Wallet wallet, Terminal gate, long amount) {
+        Tap tap = gate.beginTap(amount);
         Payment payment = wallet.pay(tap.getInvoice());
         TapResult result = submit(gate, tap, payment);
         require(result.isAccepted(), "an honest payment ended as " + result);
@@ -170,7 +177,9 @@ final class DemoScript {
         TapResult result = gate.submit(tap, payment, TAP_TIMEOUT);
         Input input = payment.spend().inputs().getFirst();
         RefusalCode refusal = result.refusal();
-        narrator.accept("   %s, coins %-12s %s in %d ms%s".formatted(formatAmount(payment.spend().amount()),
+        narrator.accept("   %s, coins %-12s %s in %d ms%s"
+                .formatted(
+                        formatAmount(payment.spend().amount()),
                         "[%d, %d)".formatted(input.offset(), input.end()),
                         result.status(),
                         Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
@@ -181,7 +190,8 @@ final class DemoScript {
     private void awaitConfirmation(Ledger ledger) {
         for (Spend spend : acceptedSpends) {
             Decision decision = ledger.awaitConfirmed(spend, confirmationTimeout);
-            require(!decision.outcome().isRefusal(), "the ledger decided " + decision); }
+            require(!decision.outcome().isRefusal(), "the ledger decided " + decision);
+        }
     }
 
     private static String formatAmount(long cents) {

@@ -1,17 +1,18 @@
 package org.signonce.cli.wallet;
 
-import org.signonce.client.wallet.Wait;
 import java.time.Duration;
-import org.signonce.client.wallet.Balance;
-import org.signonce.cli.common.Output;
-import org.signonce.protocol.NetworkParameters;
-import org.signonce.client.Wallet;
 import java.util.concurrent.locks.LockSupport;
+import org.signonce.cli.common.Output;
+import org.signonce.client.Wallet;
+import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.Wait;
+import org.signonce.protocol.NetworkParameters;
 
 /** Waits for a wallet's funds, and reports what they wait for and how long that will take. */
 final class FundsWaiter {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
-    private static final Duration SHORT_WAIT_LIMIT = WalletSubcommand.CONFIG.releaseDelay().multipliedBy(2);
+    private static final Duration SHORT_WAIT_LIMIT =
+            WalletSubcommand.CONFIG.releaseDelay().multipliedBy(2);
     private static final Duration SHORT_WAIT_POLL_INTERVAL = Duration.ofMillis(500);
 
     private final Wallet wallet;
@@ -56,7 +57,9 @@ final class FundsWaiter {
     }
 
     private static boolean hasShortWait(Balance balance) {
-        long orderedAmount = balance.waitingRanges().stream().mapToLong(waiting -> waiting.range().amount()).sum();
+        long orderedAmount = balance.waitingRanges().stream()
+                .mapToLong(waiting -> waiting.range().amount())
+                .sum();
         return balance.sumWaits(Wait.Reason.NEW_LOCK) > 0 || balance.unsettled() > orderedAmount;
     }
 

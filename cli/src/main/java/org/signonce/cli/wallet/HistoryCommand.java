@@ -1,18 +1,22 @@
 package org.signonce.cli.wallet;
 
-import picocli.CommandLine.Option;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.signonce.cli.common.TextTable;
+import org.signonce.client.Wallet;
+import org.signonce.client.wallet.HistoryEntry;
 import org.signonce.protocol.crypto.PublicKey;
 import picocli.CommandLine.Command;
-import java.time.Instant;
-import org.signonce.client.wallet.HistoryEntry;
-import java.util.Map;
-import org.signonce.client.Wallet;
+import picocli.CommandLine.Option;
+
 @Command(name = "history", description = "List payments, transfers and top-ups, newest first.")
 final class HistoryCommand extends WalletSubcommand {
-    @Option(names = "--limit", paramLabel = "N", description = "The number of entries, at most 10000 (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            description = "The number of entries, at most 10000 (default: ${DEFAULT-VALUE}).")
     private int limit = 20;
 
     @Option(names = "--offline", description = "Print the stored history without asking the ledger.")
@@ -34,7 +38,9 @@ final class HistoryCommand extends WalletSubcommand {
                         counterparty == null ? "-" : abbreviateHex(counterparty),
                         abbreviateHex(entry.id()));
             }
-            output.printResult(Map.of("entries", entries), entries.isEmpty() ? "No payments, transfers or top-ups yet." : table.toString());
+            output.printResult(
+                    Map.of("entries", entries),
+                    entries.isEmpty() ? "No payments, transfers or top-ups yet." : table.toString());
         }
     }
 }

@@ -1,15 +1,16 @@
 package org.signonce.cli.wallet;
 
-import picocli.CommandLine.Option;
-import org.signonce.cli.common.SelfCheckingKeys;
-import org.signonce.runtime.rpc.CallFailedException;
-import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.cli.common.ExitCode;
-import org.signonce.cli.common.CommandException;
-import org.signonce.runtime.directory.NetworkDirectory;
-import org.signonce.client.Ledger;
-import org.signonce.protocol.rpc.ErrorCode;
 import java.util.function.Supplier;
+import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.ExitCode;
+import org.signonce.cli.common.SelfCheckingKeys;
+import org.signonce.client.Ledger;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallFailedException;
+import picocli.CommandLine.Option;
+
 /** The recipient of an irreversible transfer, whose key is checked for typing errors. */
 @SuppressWarnings("NullAway.Init") // picocli injects the required option.
 final class RecipientOptions {
@@ -60,5 +61,4 @@ final class RecipientOptions {
             throw exception;
         }
     }
-
 }

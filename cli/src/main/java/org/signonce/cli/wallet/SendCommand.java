@@ -1,6 +1,5 @@
 package org.signonce.cli.wallet;
 
-import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +11,7 @@ import org.signonce.client.wallet.Transfer;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "send", description = "Pay another wallet. This cannot be reversed.")
@@ -58,8 +58,7 @@ final class SendCommand extends WalletSubcommand {
                     "spend %s is pending; repeat this command, which sends it once. If it stays pending, run 'wallet sync'"
                             .formatted(spendId));
         }
-        String text =
-                "Sent %d in spend %s. The recipient can pay with it at once.".formatted(amount, spendId);
+        String text = "Sent %d in spend %s. The recipient can pay with it at once.".formatted(amount, spendId);
         output.printResult(
                 new Sent(spendId, amount, recipient, isResumed),
                 isResumed

@@ -1,14 +1,18 @@
 package org.signonce.cli.wallet;
 
-import picocli.CommandLine.Mixin;
 import java.util.StringJoiner;
-import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.client.wallet.Sweep;
-import picocli.CommandLine.Command;
-import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Wallet;
-@Command(name = "sweep", description = "Move all funds to the key of a new wallet. After losing a device, 'wallet restore' its key, then run this.")
+import org.signonce.client.wallet.Sweep;
+import org.signonce.protocol.crypto.PublicKey;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "sweep",
+        description =
+                "Move all funds to the key of a new wallet. After losing a device, 'wallet restore' its key, then run this.")
 final class SweepCommand extends WalletSubcommand {
     @Mixin
     private final RecipientOptions recipientOptions = new RecipientOptions();
@@ -27,9 +31,13 @@ final class SweepCommand extends WalletSubcommand {
                 StringJoiner message = new StringJoiner("; ");
                 message.add("moved %d, and %d cannot move yet".formatted(sweep.movedAmount(), sweep.remainingAmount()));
                 sweep.waits().forEach(wait -> message.add(wait.describe()));
-                throw new CommandException(ExitCode.UNAVAILABLE, "pending", message.add("repeat this command later").toString());
+                throw new CommandException(
+                        ExitCode.UNAVAILABLE,
+                        "pending",
+                        message.add("repeat this command later").toString());
             }
-            output.printResult(sweep,
+            output.printResult(
+                    sweep,
                     "Moved %d to %s; nothing is left.%nKeep this wallet: later refunds and transfers still reach its key, and another sweep moves them."
                             .formatted(sweep.movedAmount(), recipient.toChecksummedHex()));
         }

@@ -30,10 +30,10 @@ import picocli.CommandLine.Option;
             WalletCommand.ShowKey.class,
             WalletCommand.ShowBalance.class,
             HistoryCommand.class,
- WalletCommand.Synchronize.class,
+            WalletCommand.Synchronize.class,
             WalletCommand.Reclaim.class,
             WalletCommand.Restore.class,
- SweepCommand.class,
+            SweepCommand.class,
         })
 public final class WalletCommand {
     @Command(name = "create", description = "Create a wallet with a new key.")

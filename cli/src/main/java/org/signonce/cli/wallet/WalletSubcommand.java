@@ -1,6 +1,5 @@
 package org.signonce.cli.wallet;
 
-import org.signonce.client.wallet.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import org.signonce.cli.common.Output;
 import org.signonce.cli.common.TextTable;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.Wait;
 import org.signonce.client.wallet.WaitingRange;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
@@ -179,6 +179,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
         output.printResult(balance, text.toString());
     }
 
-    static String abbreviateHex(Object hashOrKey) { return hashOrKey.toString().substring(0, 12);
+    static String abbreviateHex(Object hashOrKey) {
+        return hashOrKey.toString().substring(0, 12);
     }
 }

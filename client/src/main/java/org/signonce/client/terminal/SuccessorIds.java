@@ -1,19 +1,20 @@
 package org.signonce.client.terminal;
 
-import org.signonce.protocol.api.gateway.PaymentLookup;
-import org.slf4j.LoggerFactory;
 import java.util.function.Consumer;
-import org.signonce.protocol.crypto.Hash;
-import org.signonce.runtime.Environment;
-import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.protocol.Spend;
-import org.signonce.runtime.rpc.CallResult;
-import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.codec.ByteWriter;
-import org.slf4j.Logger;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentLookup;
+import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Lets the network prove that a terminal accepted a tap. The payment IDs that follow a logged acceptance are derived from it, so
  * an outdated copy of the log, in which that tap is still open, finds one of them on the ledger and does not reverse the tap.
@@ -55,23 +56,31 @@ final class SuccessorIds {
         checkSuccessor(credential, paymentId, 0, callback);
     }
 
-    private void checkSuccessor(GatewayCredential credential, PaymentId paymentId, int index, Consumer<Boolean> callback) {
+    private void checkSuccessor(
+            GatewayCredential credential, PaymentId paymentId, int index, Consumer<Boolean> callback) {
         var lookup = new PaymentLookup(credential, deriveSuccessor(credential, paymentId, index));
-        finder.findPayment(lookup, /* awaitsArrival= */ false, Long.MAX_VALUE, result -> {
-            if (result instanceof CallResult.Success<Spend>) {
-                LOGGER.warn("The terminal's log is an outdated copy: paymentId={} was accepted, so it is not reversed", paymentId);
-                callback.accept(true);
-            } else if (index + 1 < SUCCESSOR_COUNT) {
-                checkSuccessor(credential, paymentId, index + 1, callback);
-            } else {
-                callback.accept(false);
-            }
-        });
+        finder.findPayment(
+                lookup,
+                /* awaitsArrival= */ false,
+                Long.MAX_VALUE,
+                result -> {
+                    if (result instanceof CallResult.Success<Spend>) {
+                        LOGGER.warn(
+                                "The terminal's log is an outdated copy: paymentId={} was accepted, so it is not reversed",
+                                paymentId);
+                        callback.accept(true);
+                    } else if (index + 1 < SUCCESSOR_COUNT) {
+                        checkSuccessor(credential, paymentId, index + 1, callback);
+                    } else {
+                        callback.accept(false);
+                    }
+                });
     }
 
     /** The credential keeps shoppers from predicting an ID. */
     private PaymentId deriveSuccessor(GatewayCredential credential, PaymentId paymentId, int index) {
-        Hash nonce = networkId.hash(DOMAIN, new ByteWriter().write(credential).write(paymentId).writeVarint(index));
+        Hash nonce = networkId.hash(
+                DOMAIN, new ByteWriter().write(credential).write(paymentId).writeVarint(index));
         return new PaymentId(paymentId.terminalId(), nonce.word0(), nonce.word1());
     }
 }

@@ -1,12 +1,10 @@
 package org.signonce.client.terminal;
 
-import org.signonce.protocol.api.gateway.PaymentLookup;
-import org.signonce.runtime.rpc.CallResult;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.dispatch.PaymentDispatcher;
@@ -18,6 +16,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.RefundRequest;
@@ -26,6 +25,7 @@ import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
@@ -62,7 +62,7 @@ public final class TerminalHost {
         this.client = new GatewayClient(environment);
         this.dispatcher = new PaymentDispatcher(environment, router, MIN_HEDGE_DELAY_MILLIS);
         this.finder = new PaymentFinder(environment, router, client);
- this.intents = new IntentLog(environment, config.flushIntervalMicros());
+        this.intents = new IntentLog(environment, config.flushIntervalMicros());
         this.reversals =
                 new ReversalQueue(environment, directory.parameters().networkId(), router, this::finishReversal);
     }
@@ -80,11 +80,16 @@ public final class TerminalHost {
     }
 
     /** Like {@link #open} for one terminal, which also detects an outdated copy of its log: see {@link SuccessorIds}. */
-    public static TerminalHost openSingle(Environment environment, NetworkDirectory directory, TerminalConfig config, GatewayCredential credential) {
+    public static TerminalHost openSingle(
+            Environment environment, NetworkDirectory directory, TerminalConfig config, GatewayCredential credential) {
         TerminalHost host = new TerminalHost(environment, directory, config, TerminalObserver.NONE);
         host.successors = new SuccessorIds(environment, directory.parameters().networkId(), host.finder);
-        host.recoverIntents(directory, (merchant, terminalId) ->
-                merchant.equals(credential.merchant()) && terminalId == credential.terminalId() ? credential : null);
+        host.recoverIntents(
+                directory,
+                (merchant, terminalId) ->
+                        merchant.equals(credential.merchant()) && terminalId == credential.terminalId()
+                                ? credential
+                                : null);
         return host;
     }
 
@@ -163,7 +168,8 @@ public final class TerminalHost {
 
     /** Finds the spend of a tap, and waits up to {@code timeout} for it to reach the ledger. */
     public void findPayment(PaymentLookup lookup, Duration timeout, Consumer<CallResult<Spend>> callback) {
-        finder.findPayment(lookup, /* awaitsArrival= */ true, environment.getMonotonicMillis() + timeout.toMillis(), callback);
+        finder.findPayment(
+                lookup, /* awaitsArrival= */ true, environment.getMonotonicMillis() + timeout.toMillis(), callback);
     }
 
     /** Returns the number of reversals that have no receipt yet. */
@@ -186,7 +192,8 @@ public final class TerminalHost {
     }
 
     private void recoverIntents(NetworkDirectory directory, CredentialSource credentials) {
-        Map<Long, SignedSpend> recovered = intents.recover(directory.parameters().networkId());
+        Map<Long, SignedSpend> recovered =
+                intents.recover(directory.parameters().networkId());
         int uncheckedCount = recovered.size() - SuccessorIds.MAX_CHECKED_INTENTS;
         for (Map.Entry<Long, SignedSpend> intent : recovered.entrySet()) {
             resumeReversal(intent.getKey(), intent.getValue(), credentials, uncheckedCount-- <= 0);
@@ -237,7 +244,8 @@ public final class TerminalHost {
         attempt.callback.accept(result);
     }
 
-    private void resumeReversal(long intentId, SignedSpend signedSpend, CredentialSource credentials, boolean isRecent) {
+    private void resumeReversal(
+            long intentId, SignedSpend signedSpend, CredentialSource credentials, boolean isRecent) {
         PaymentId paymentId = signedSpend.spend().paymentId();
         GatewayCredential credential =
                 credentials.findCredential(signedSpend.spend().payee().key(), paymentId.terminalId());

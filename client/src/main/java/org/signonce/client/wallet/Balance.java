@@ -25,7 +25,8 @@ public record Balance(
         long reserved,
         long owed,
         List<LockSummary> locks,
-        List<WaitingRange> waitingRanges, List<Wait> waits) {
+        List<WaitingRange> waitingRanges,
+        List<Wait> waits) {
     /** One lock. The coins from {@code nextOffset} on are not signed for anyone. */
     public record LockSummary(
             Hash lockId,
@@ -38,9 +39,13 @@ public record Balance(
 
     public Balance(
             long spendable, long pending, long unsettled, long awaitingReclaim, long account, List<LockSummary> locks) {
-        this(spendable, pending, unsettled, awaitingReclaim, account, 0, 0, locks, List.of(), List.of()); }
+        this(spendable, pending, unsettled, awaitingReclaim, account, 0, 0, locks, List.of(), List.of());
+    }
 
     public long sumWaits(Wait.Reason reason) {
-        return waits.stream().filter(wait -> wait.reason() == reason).mapToLong(Wait::amount).sum();
+        return waits.stream()
+                .filter(wait -> wait.reason() == reason)
+                .mapToLong(Wait::amount)
+                .sum();
     }
 }

@@ -1,12 +1,12 @@
 package org.signonce.client.wallet;
 
-import java.util.EnumMap;
-import java.util.Map;
-import org.signonce.protocol.api.ledger.Operation;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.ledger.Operation;
 
 /** Assigns each coin of a wallet to one field of a {@link Balance}. */
 final class BalanceCalculator {
@@ -58,11 +58,13 @@ final class BalanceCalculator {
 
     private void countSpends() {
         for (OpenSpend open : state.listActiveTransfers()) {
-            countRanges(open.paysOwner() ? Wait.Reason.NEW_LOCK : Wait.Reason.SETTLEMENT, state.listHeldInputs(open.spend));
+            countRanges(
+                    open.paysOwner() ? Wait.Reason.NEW_LOCK : Wait.Reason.SETTLEMENT, state.listHeldInputs(open.spend));
         }
         state.waitingRanges.forEach((waiting, reason) -> {
             if (state.locks.containsKey(waiting.lockId())) {
-                countRanges(Wait.Reason.SETTLEMENT, List.of(waiting)).forEach(range -> waitingRanges.add(new WaitingRange(range, reason)));
+                countRanges(Wait.Reason.SETTLEMENT, List.of(waiting))
+                        .forEach(range -> waitingRanges.add(new WaitingRange(range, reason)));
             }
         });
         for (OpenSpend open : state.openSpends.values()) {
@@ -118,7 +120,11 @@ final class BalanceCalculator {
 
     private Wait createWait(Wait.Reason reason) {
         Long endTimeMillis = endTimesByReason.get(reason);
-        return new Wait(reason, getAmount(reason), endTimeMillis, endTimeMillis == null ? null : Math.max(0, endTimeMillis - timeMillis));
+        return new Wait(
+                reason,
+                getAmount(reason),
+                endTimeMillis,
+                endTimeMillis == null ? null : Math.max(0, endTimeMillis - timeMillis));
     }
 
     private static Balance.LockSummary summarize(HeldLock held) {

@@ -78,7 +78,12 @@ final class CommitteePoller {
     CompletableFuture<List<List<Long>>> fetchOffsets(Committee committee, List<Hash> lockIds) {
         long partitionKey = PartitionKey.compute(state.networkId, committee.id(), state.owner);
         // If k members have no record of a lock, no spend of it is certified, so a new lock waits for no slow member.
-        return this.<List<Long>>askMembers(committee, reports -> reports.stream().flatMap(List::stream).allMatch(offset -> offset == 0) ? Duration.ZERO : GRACE_PERIOD, operator -> askOffsets(operator, partitionKey, lockIds))
+        return this.<List<Long>>askMembers(
+                        committee,
+                        reports -> reports.stream().flatMap(List::stream).allMatch(offset -> offset == 0)
+                                ? Duration.ZERO
+                                : GRACE_PERIOD,
+                        operator -> askOffsets(operator, partitionKey, lockIds))
                 .thenApply(CommitteePoller::listValues);
     }
 
@@ -90,7 +95,9 @@ final class CommitteePoller {
 
     /** Completes when every member has answered or failed, or {@code gracePeriod} after k have answered. */
     private <R> CompletableFuture<List<Optional<R>>> askMembers(
-            Committee committee, Function<List<R>, Duration> gracePeriod, Function<PublicKey, CompletableFuture<CallResult<R>>> question) {
+            Committee committee,
+            Function<List<R>, Duration> gracePeriod,
+            Function<PublicKey, CompletableFuture<CallResult<R>>> question) {
         List<Optional<R>> results = new ArrayList<>();
         List<CompletableFuture<Void>> calls = new ArrayList<>();
         CompletableFuture<Void> gracePeriodEnd = new CompletableFuture<>();
@@ -101,7 +108,8 @@ final class CommitteePoller {
                 if (result instanceof CallResult.Success<R>(R value)) {
                     results.set(index, Optional.of(value));
                     if (listValues(results).size() == committee.threshold()) {
-                        environment.schedule(gracePeriod.apply(listValues(results)), () -> gracePeriodEnd.complete(null));
+                        environment.schedule(
+                                gracePeriod.apply(listValues(results)), () -> gracePeriodEnd.complete(null));
                     }
                 }
             }));

@@ -1,21 +1,22 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.api.ledger.Funds;
-import org.signonce.protocol.api.ledger.FundsQuery;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.ArrayList;
-import org.signonce.protocol.rpc.ErrorCode;
-import java.util.concurrent.CompletableFuture;
-import org.signonce.runtime.rpc.CallResult;
-import java.util.Optional;
-import org.signonce.protocol.Lock;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import org.signonce.protocol.crypto.Hash;
+import java.util.concurrent.CompletableFuture;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
+
 /** Asks the ledger for a wallet's returns and signed lock proofs, and keeps the calls open that notify it of new funds. */
 final class FundsWatcher {
     private static final Funds NO_FUNDS = new Funds(true, 0, 0, List.of());
@@ -35,7 +36,9 @@ final class FundsWatcher {
     CompletableFuture<Map<Integer, Funds>> fetchFunds(List<Integer> committeeIds) {
         Map<Integer, Funds> answers = new TreeMap<>();
         return Futures.collect(committeeIds.stream()
-                        .map(id -> queryFunds(createQuery(id, 0)).thenAccept(result -> answers.put(id, getIfSupported(result).orElse(NO_FUNDS))))
+                        .map(id -> queryFunds(createQuery(id, 0))
+                                .thenAccept(result ->
+                                        answers.put(id, getIfSupported(result).orElse(NO_FUNDS))))
                         .toList())
                 .thenApply(_ -> answers);
     }
@@ -46,7 +49,9 @@ final class FundsWatcher {
         for (Lock lock : locks) {
             if (!hasSignedProof(lock)) {
                 int partition = context.ledger().getRouting().getLockPartition(lock.committeeId(), state.owner);
-                idsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(lock.computeId(state.networkId));
+                idsByPartition
+                        .computeIfAbsent(partition, _ -> new ArrayList<>())
+                        .add(lock.computeId(state.networkId));
             }
         }
         return Futures.collect(idsByPartition.entrySet().stream()
@@ -70,7 +75,8 @@ final class FundsWatcher {
         Map<Integer, Operation> operations = new TreeMap<>();
         for (HeldLock held : state.locks.values()) {
             int committeeId = held.lock.committeeId();
-            if (held.proof != null && !fundsByCommittee.getOrDefault(committeeId, NO_FUNDS).isCollecting()) {
+            if (held.proof != null
+                    && !fundsByCommittee.getOrDefault(committeeId, NO_FUNDS).isCollecting()) {
                 operations.putIfAbsent(committeeId, new Operation.CollectReturns(committeeId, held.id));
             }
         }
@@ -94,7 +100,11 @@ final class FundsWatcher {
                         : Futures.delay(context.environment(), RETRY_DELAY).thenApply(_ -> true);
             }
             case CallResult.Failure<Funds> failure ->
-                Futures.delay(context.environment(), failure.code().isRetryable() ? RETRY_DELAY : Duration.ofMillis(FundsQuery.MAX_WAIT_MILLIS))
+                Futures.delay(
+                                context.environment(),
+                                failure.code().isRetryable()
+                                        ? RETRY_DELAY
+                                        : Duration.ofMillis(FundsQuery.MAX_WAIT_MILLIS))
                         .thenApply(_ -> false);
         });
         pollsByCommittee.put(committeeId, poll);

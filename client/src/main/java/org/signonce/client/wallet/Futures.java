@@ -1,12 +1,12 @@
 package org.signonce.client.wallet;
 
 import java.time.Duration;
-import java.util.function.Supplier;
-import org.signonce.runtime.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.rpc.CallResult;
 

@@ -1,7 +1,7 @@
 package org.signonce.client.wallet;
 
-import java.util.Optional;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
@@ -81,7 +81,7 @@ final class HeldLock implements Encodable {
         writer.write(lock).writeBoolean(offsetKnown).writeOptional(proof).writeVarint(nextOffset);
         writer.write(settledRanges).writeBoolean(reclaimQueued).writeVarint(hiddenAmount);
         writer.writeVarint(overdueOffset).writeVarint(observedOffset).write(observationTime);
- writer.writeBoolean(isWithdrawn).writeVarint(confirmationTimeMillis);
+        writer.writeBoolean(isWithdrawn).writeVarint(confirmationTimeMillis);
     }
 
     void update(LockStatus status) {

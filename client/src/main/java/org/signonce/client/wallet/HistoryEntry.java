@@ -1,8 +1,9 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.crypto.Hash;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+
 /**
  * One payment, transfer or top-up of a wallet.
  *
@@ -12,7 +13,13 @@ import org.signonce.protocol.crypto.PublicKey;
  * @param refundedAmount what the merchant has paid back of a completed payment
  */
 public record HistoryEntry(
-        Kind kind, Hash id, long timeMillis, long amount, @Nullable PublicKey counterparty, State state, long refundedAmount) {
+        Kind kind,
+        Hash id,
+        long timeMillis,
+        long amount,
+        @Nullable PublicKey counterparty,
+        State state,
+        long refundedAmount) {
     /** The names are stable, and the order is the disk format. */
     public enum Kind {
         PAYMENT,

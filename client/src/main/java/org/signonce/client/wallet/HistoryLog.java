@@ -1,19 +1,20 @@
 package org.signonce.client.wallet;
 
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.signonce.protocol.Spend;
-import org.signonce.runtime.disk.LogSeal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
-import org.signonce.protocol.codec.ByteReader;
-import java.util.Optional;
-import java.util.List;
-import org.signonce.protocol.PaymentId;
+import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
-import java.util.LinkedHashMap;
+
 /** The newest finished spends and received locks of a wallet. It also answers the repetition of a finished transfer. */
 final class HistoryLog {
     static final int MAX_RECORDS = 200_000;
@@ -42,7 +43,8 @@ final class HistoryLog {
         this.networkId = networkId;
         this.seal = new LogSeal(environment, LOG_NAME);
         this.log = seal.getLog();
-        log.replay(log.getStartPosition(),
+        log.replay(
+                log.getStartPosition(),
                 entry -> addPosition(Key.readFrom(new ByteReader(networkId, entry.payload())), entry.position()));
     }
 
@@ -53,14 +55,16 @@ final class HistoryLog {
                 ? Key.ofTransfer(spend.paymentId())
                 : new Key(record.entry().id().word0(), record.entry().id().word1());
         if (!positionsByKey.containsKey(key)) {
-            ByteWriter writer = new ByteWriter().writeByte(VERSION).writeLong(key.high()).writeLong(key.low());
+            ByteWriter writer =
+                    new ByteWriter().writeByte(VERSION).writeLong(key.high()).writeLong(key.low());
             addPosition(key, log.append(writer.write(record).toByteArray()));
             seal.scheduleUpdate();
         }
     }
 
     Optional<CompletableFuture<HistoryRecord>> findTransfer(PaymentId paymentId) {
-        return Optional.ofNullable(positionsByKey.get(Key.ofTransfer(paymentId))).map(this::readRecord);
+        return Optional.ofNullable(positionsByKey.get(Key.ofTransfer(paymentId)))
+                .map(this::readRecord);
     }
 
     /** Returns up to {@code limit} listed records, newest first. */
@@ -86,12 +90,15 @@ final class HistoryLog {
         return sealed;
     }
 
-    private CompletableFuture<List<HistoryRecord>> readListed(List<Long> positions, int limit, List<HistoryRecord> listed) {
+    private CompletableFuture<List<HistoryRecord>> readListed(
+            List<Long> positions, int limit, List<HistoryRecord> listed) {
         int count = Math.min(positions.size(), limit - listed.size());
         if (count == 0) {
             return CompletableFuture.completedFuture(listed);
         }
-        return Futures.collect(positions.subList(0, count).stream().map(this::readRecord).toList())
+        return Futures.collect(positions.subList(0, count).stream()
+                        .map(this::readRecord)
+                        .toList())
                 .thenCompose(records -> {
                     records.stream().filter(HistoryRecord::isListed).forEach(listed::add);
                     return readListed(positions.subList(count, positions.size()), limit, listed);

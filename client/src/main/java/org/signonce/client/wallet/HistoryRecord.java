@@ -1,16 +1,17 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.codec.ByteReader;
-import org.signonce.protocol.crypto.Hash;
-import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.protocol.Lock;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.SpendStatus;
-import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+
 /** A stored {@link HistoryEntry}, with the spend if the wallet has signed one. */
 record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encodable {
     private static final List<HistoryEntry.Kind> KINDS = List.of(HistoryEntry.Kind.values());
@@ -18,7 +19,9 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
 
     static HistoryRecord ofLock(HistoryEntry.Kind kind, Lock lock, long timeMillis) {
         return new HistoryRecord(
-                new HistoryEntry(kind, lock.fundingId(), timeMillis, lock.amount(), null, HistoryEntry.State.COMPLETED, 0), null);
+                new HistoryEntry(
+                        kind, lock.fundingId(), timeMillis, lock.amount(), null, HistoryEntry.State.COMPLETED, 0),
+                null);
     }
 
     static HistoryRecord ofSpend(OpenSpend open, HistoryEntry.State state, long nowMillis) {
@@ -26,7 +29,15 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
         var kind = open.kind == OpenSpend.Kind.PAYMENT ? HistoryEntry.Kind.PAYMENT : HistoryEntry.Kind.TRANSFER_SENT;
         long timeMillis = Math.min(nowMillis, open.signingTime.ledgerTimeMillis());
         return new HistoryRecord(
-                new HistoryEntry(kind, spend.id(), timeMillis, spend.amount(), spend.payee().key(), state, 0), spend);
+                new HistoryEntry(
+                        kind,
+                        spend.id(),
+                        timeMillis,
+                        spend.amount(),
+                        spend.payee().key(),
+                        state,
+                        0),
+                spend);
     }
 
     static HistoryRecord readFrom(ByteReader reader) {
@@ -57,7 +68,12 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
         }
         boolean isPaid = decision != null && !decision.outcome().isRefusal() && status.reversal() == null;
         return new HistoryRecord(
-                new HistoryEntry(entry.kind(), entry.id(), entry.timeMillis(), entry.amount(), entry.counterparty(),
+                new HistoryEntry(
+                        entry.kind(),
+                        entry.id(),
+                        entry.timeMillis(),
+                        entry.amount(),
+                        entry.counterparty(),
                         isPaid ? HistoryEntry.State.COMPLETED : HistoryEntry.State.FAILED,
                         isPaid ? status.refundedAmount() : 0),
                 spend);
@@ -65,6 +81,8 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
 
     /** Returns false for a merge or renewal. */
     boolean isListed() {
-        return spend == null || entry.kind() == HistoryEntry.Kind.PAYMENT || !spend.owner().equals(entry.counterparty());
+        return spend == null
+                || entry.kind() == HistoryEntry.Kind.PAYMENT
+                || !spend.owner().equals(entry.counterparty());
     }
 }

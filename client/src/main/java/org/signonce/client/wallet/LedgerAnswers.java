@@ -1,23 +1,25 @@
 package org.signonce.client.wallet;
 
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.signonce.protocol.Spend;
-import java.util.Set;
-import org.signonce.protocol.api.ledger.SpendDetails;
-import org.jspecify.annotations.Nullable;
-import org.signonce.runtime.Environment;
-import org.signonce.protocol.Lock;
 import java.util.List;
-import org.signonce.protocol.api.ledger.LockStatus;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.api.ledger.Outcome;
-import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SpendDetails;
+import org.signonce.runtime.Environment;
+
 /** Applies the answers of one refresh to a wallet's state and history. */
 final class LedgerAnswers {
-    private static final Set<Outcome> CONSUMING_OUTCOMES = Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
+    private static final Set<Outcome> CONSUMING_OUTCOMES =
+            Set.of(Outcome.SETTLED, Outcome.SETTLED_TO_ACCOUNT, Outcome.RETURNED);
 
     private final Environment environment;
     private final WalletStore store;
@@ -35,7 +37,12 @@ final class LedgerAnswers {
 
     /** A finished spend stays tracked until the history holds it durably, so that a repeated request always finds it. */
     CompletableFuture<Void> applyAnswers(
-            AccountDetails account, long sealedHeight, List<LockStatus> locks, List<ProvenLock> proofs, List<OpenSpend> spends, List<SpendDetails> details) {
+            AccountDetails account,
+            long sealedHeight,
+            List<LockStatus> locks,
+            List<ProvenLock> proofs,
+            List<OpenSpend> spends,
+            List<SpendDetails> details) {
         // The wallet's own new locks come first, because their offsets are known.
         for (int index = 0; index < spends.size(); index++) {
             Lock lock = getOwnNewLock(spends.get(index), details.get(index));
@@ -77,7 +84,8 @@ final class LedgerAnswers {
             case RECLAIMED -> {
                 state.locks.remove(held.id);
                 state.relockAmount += held.isWithdrawn ? 0 : status.getUnspentAmount();
-                state.relockTimeMillis = store.clock.ledgerTimeMillis() + 3 * schedule.parameters().batchIntervalMillis();
+                state.relockTimeMillis = store.clock.ledgerTimeMillis()
+                        + 3 * schedule.parameters().batchIntervalMillis();
             }
         }
     }
@@ -86,7 +94,8 @@ final class LedgerAnswers {
     private boolean applySpend(OpenSpend open, SpendDetails details, long creditedHeight) {
         long timeMillis = store.clock.ledgerTimeMillis();
         // The estimate of ledger time runs ahead after a clock step or a ledger stall.
-        if (open.signingTime.ledgerTimeMillis() > timeMillis + 2 * schedule.parameters().batchIntervalMillis()) {
+        if (open.signingTime.ledgerTimeMillis()
+                > timeMillis + 2 * schedule.parameters().batchIntervalMillis()) {
             open.signingTime = new SigningTime(timeMillis, open.signingTime.monotonicMillis());
         }
         long incomingAmount = computeIncomingAmount(open, details, creditedHeight);
@@ -99,10 +108,12 @@ final class LedgerAnswers {
         boolean isDecided = details.status().certificate() != null
                 || (state.isFullyConsumed(open.spend) && (isPayment || state.isConsumed(open.spend)));
         if (isDecided) {
-            store.history.appendRecord(HistoryRecord.ofSpend(open, HistoryEntry.State.FAILED, store.clock.estimateTimeMillis(environment))
-                    .applyStatus(details.status()));
+            store.history.appendRecord(
+                    HistoryRecord.ofSpend(open, HistoryEntry.State.FAILED, store.clock.estimateTimeMillis(environment))
+                            .applyStatus(details.status()));
         }
-        boolean isRetained = isPayment && timeMillis - open.signingTime.ledgerTimeMillis() < schedule.getRetentionMillis();
+        boolean isRetained =
+                isPayment && timeMillis - open.signingTime.ledgerTimeMillis() < schedule.getRetentionMillis();
         return isDecided && !isRetained && incomingAmount == 0 && owedAmount == 0;
     }
 
@@ -110,12 +121,17 @@ final class LedgerAnswers {
         List<Input> inputs = state.listHeldInputs(open.spend);
         Decision decision = details.status().certificate();
         boolean hasSettled = decision != null && CONSUMING_OUTCOMES.contains(decision.outcome());
-        // A claim consumes the coins that it does not overlap only from rules version 2 on, where it reports their amount.
+        // A claim consumes the coins that it does not overlap only from rules version 2 on, where it reports their
+        // amount.
         if (hasSettled || (decision != null && details.lockPaidAmount() + details.returnedAmount() > 0)) {
             inputs.forEach(input -> state.getLock(input).addSettledRange(input));
         }
-        boolean isGivenUp = open.kind == OpenSpend.Kind.PAYMENT ? timer.isOverdue(open.signingTime) : !open.isActiveTransfer();
-        if (!hasSettled && (isGivenUp || state.isConsumed(open.spend) || details.status().reversal() != null)) {
+        boolean isGivenUp =
+                open.kind == OpenSpend.Kind.PAYMENT ? timer.isOverdue(open.signingTime) : !open.isActiveTransfer();
+        if (!hasSettled
+                && (isGivenUp
+                        || state.isConsumed(open.spend)
+                        || details.status().reversal() != null)) {
             // The spend has failed, which a spend of another device may have caused.
             if (!open.hasFailed) {
                 inputs.forEach(input -> state.getLock(input).offsetSuspect = true);

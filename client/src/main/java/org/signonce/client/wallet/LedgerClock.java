@@ -23,7 +23,10 @@ record LedgerClock(
         long elapsedMillis = timeMillis == ledgerTimeMillis
                 ? Math.clamp(estimateTimeMillis(environment) - timeMillis, 0, batchIntervalMillis)
                 : 0;
-        return new LedgerClock(timeMillis, environment.getWallMillis() - elapsedMillis, environment.getMonotonicMillis() - elapsedMillis);
+        return new LedgerClock(
+                timeMillis,
+                environment.getWallMillis() - elapsedMillis,
+                environment.getMonotonicMillis() - elapsedMillis);
     }
 
     /** Uses both clocks, because the wall clock can step back and the monotonic one stops while the device is suspended. */

@@ -1,6 +1,5 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.api.ledger.Funds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.AccountDetails;
+import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.RegistryDetails;
@@ -31,7 +31,7 @@ final class LedgerReader {
     private final WalletState state;
     private final CommitteeSelector committees;
     private final FundsWatcher watcher;
- private final LedgerAnswers answers;
+    private final LedgerAnswers answers;
     private final CommitteePoller poller;
     private long sealedHeight;
 
@@ -62,21 +62,25 @@ final class LedgerReader {
     private CompletableFuture<Void> readFunds(int attemptNumber) {
         var account = Futures.<AccountDetails>call(callback -> ledger.getAccountDetails(state.owner, callback));
         var funds = watcher.fetchFunds(committees.listCommitteeIds());
-        return CompletableFuture.allOf(account, funds).thenCompose(_ -> fetchLocks()).thenCompose(locks -> {
-            List<OpenSpend> spends = List.copyOf(state.openSpends.values());
-            var details = Futures.<List<SpendDetails>>call(
-                    callback -> ledger.getSpendDetails(spends.stream().map(open -> open.spend).toList(), callback));
-            var proofs = watcher.fetchProofs(locks.stream().map(LockStatus::lock).toList());
-            return CompletableFuture.allOf(details, proofs)
-                    .thenCompose(_ -> checkReturnsUnchanged(funds.join()))
-                    .thenCompose(isConsistent -> {
-                        if (!isConsistent && attemptNumber < MAX_READ_ATTEMPTS) {
-                            return readFunds(attemptNumber + 1);
-                        }
-                        watcher.applyFunds(funds.join());
-                        return answers.applyAnswers(account.join(), sealedHeight, locks, proofs.join(), spends, details.join());
-                    });
-        });
+        return CompletableFuture.allOf(account, funds)
+                .thenCompose(_ -> fetchLocks())
+                .thenCompose(locks -> {
+                    List<OpenSpend> spends = List.copyOf(state.openSpends.values());
+                    var details = Futures.<List<SpendDetails>>call(callback -> ledger.getSpendDetails(
+                            spends.stream().map(open -> open.spend).toList(), callback));
+                    var proofs = watcher.fetchProofs(
+                            locks.stream().map(LockStatus::lock).toList());
+                    return CompletableFuture.allOf(details, proofs)
+                            .thenCompose(_ -> checkReturnsUnchanged(funds.join()))
+                            .thenCompose(isConsistent -> {
+                                if (!isConsistent && attemptNumber < MAX_READ_ATTEMPTS) {
+                                    return readFunds(attemptNumber + 1);
+                                }
+                                watcher.applyFunds(funds.join());
+                                return answers.applyAnswers(
+                                        account.join(), sealedHeight, locks, proofs.join(), spends, details.join());
+                            });
+                });
     }
 
     private CompletableFuture<Boolean> checkReturnsUnchanged(Map<Integer, Funds> earlier) {
@@ -85,9 +89,11 @@ final class LedgerReader {
                 .map(held -> held.lock.committeeId())
                 .distinct()
                 .toList();
-        return watcher.fetchFunds(committeeIds).thenApply(later -> later.entrySet().stream()
-                .allMatch(entry -> entry.getValue().returnedTotal()
-                        == earlier.getOrDefault(entry.getKey(), entry.getValue()).returnedTotal()));
+        return watcher.fetchFunds(committeeIds)
+                .thenApply(later -> later.entrySet().stream()
+                        .allMatch(entry -> entry.getValue().returnedTotal()
+                                == earlier.getOrDefault(entry.getKey(), entry.getValue())
+                                        .returnedTotal()));
     }
 
     /** Updates the committees and returns the ledger time, or an estimate: a transfer does not depend on the ledger. */
@@ -119,7 +125,10 @@ final class LedgerReader {
 
     private void applyTime(PartitionStatus status) {
         sealedHeight = status.getSealedHeight();
-        store.clock = store.clock.observeTime(status.sealedHeader().header().timeMillis(), ledger.getRouting().directory().parameters().batchIntervalMillis(), environment);
+        store.clock = store.clock.observeTime(
+                status.sealedHeader().header().timeMillis(),
+                ledger.getRouting().directory().parameters().batchIntervalMillis(),
+                environment);
     }
 
     private CompletableFuture<Void> readRegistry(int partition) {
@@ -164,5 +173,4 @@ final class LedgerReader {
                         ? Optional.empty()
                         : Optional.of(result.getOrThrow()));
     }
-
 }

@@ -1,7 +1,5 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.Payee;
-import org.signonce.protocol.NetworkParameters;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
@@ -38,7 +38,8 @@ final class LockFunder {
         SignedOperation funding =
                 ledger.signOperation(new Operation.MoveReturns(committeeId, new Payee.NewLock(terms), amount), key);
         state.fundings.put(funding.id(), funding);
-        return store.commitState().thenCompose(_ -> submitFunding(funding)).thenAccept(_ -> {}); }
+        return store.commitState().thenCompose(_ -> submitFunding(funding)).thenAccept(_ -> {});
+    }
 
     /** Moves a return balance that no committee can take to the account, from which the wallet locks it later. */
     CompletableFuture<Void> withdrawReturns(int committeeId, long amount) {
@@ -105,8 +106,11 @@ final class LockFunder {
                                 : WalletException.Code.REFUSED,
                         outcome == Outcome.INSUFFICIENT_FUNDS
                                 ? "the account has %d available, which is less than %d; pay into the account first"
-                                        .formatted(state.accountBalance, getLock(funding).amount())
-                                : "the ledger refused to lock amount=%d: %s".formatted(getLock(funding).amount(), outcome.getExternalName()));
+                                        .formatted(
+                                                state.accountBalance,
+                                                getLock(funding).amount())
+                                : "the ledger refused to lock amount=%d: %s"
+                                        .formatted(getLock(funding).amount(), outcome.getExternalName()));
             }
             return getLock(funding);
         });

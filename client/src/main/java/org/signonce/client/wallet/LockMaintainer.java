@@ -1,14 +1,15 @@
 package org.signonce.client.wallet;
 
 import java.time.Duration;
-import org.signonce.protocol.Payee;
-import org.signonce.protocol.Lock;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.Spend;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Spend;
+
 /** One step of the care for a wallet's locks: repeats transfers, queues reclaims, renews, merges and tops up. */
 record LockMaintainer(
         WalletContext context,
@@ -25,7 +26,8 @@ record LockMaintainer(
     CompletableFuture<Boolean> repeatTransfers() {
         WalletState state = context.store().state;
         return Futures.matchAny(state.listActiveTransfers().stream()
-                .filter(open -> !state.isConsumed(open.spend) && (!open.isAccepted || timer.isOverdue(open.signingTime)))
+                .filter(open ->
+                        !state.isConsumed(open.spend) && (!open.isAccepted || timer.isOverdue(open.signingTime)))
                 .map(open -> {
                     boolean isPendingMove = open.paysOwner() && !open.isAccepted;
                     return sendTransfer(open.spend).thenApply(isAccepted -> isAccepted && isPendingMove);
@@ -46,7 +48,8 @@ record LockMaintainer(
         RenewalPlanner planner = new RenewalPlanner(state, context.schedule(), context.committees());
         return finder.findCommittee(
                         state.owner,
-                        committeeId -> getTopUpAmount() == 0 && planner.planStep(committeeId, timeMillis).isEmpty())
+                        committeeId -> getTopUpAmount() == 0
+                                && planner.planStep(committeeId, timeMillis).isEmpty())
                 .thenCompose(target -> target.map(committeeId -> createLocks(
                                 planner.planStep(committeeId, timeMillis),
                                 context.schedule().createTerms(state.owner, committeeId, timeMillis)))
@@ -58,9 +61,12 @@ record LockMaintainer(
     boolean hasWork() {
         WalletState state = context.store().state;
         RenewalPlanner planner = new RenewalPlanner(state, context.schedule(), context.committees());
-        return getTopUpAmount() > 0 || finder.findBestCommittee()
-                .filter(committeeId -> !planner.planStep(committeeId, context.store().clock.ledgerTimeMillis()).isEmpty())
-                .isPresent();
+        return getTopUpAmount() > 0
+                || finder.findBestCommittee()
+                        .filter(committeeId -> !planner.planStep(
+                                        committeeId, context.store().clock.ledgerTimeMillis())
+                                .isEmpty())
+                        .isPresent();
     }
 
     private long getTopUpAmount() {
@@ -74,12 +80,17 @@ record LockMaintainer(
 
     private CompletableFuture<Boolean> createLocks(List<List<Input>> moves, LockTerms terms) {
         CompletableFuture<Boolean> hasMoved = Futures.matchAny(moves.stream()
-                .map(inputs -> sendTransfer(signer.createTransfer(inputs, new Payee.NewLock(terms), signer.createPaymentId())))
+                .map(inputs ->
+                        sendTransfer(signer.createTransfer(inputs, new Payee.NewLock(terms), signer.createPaymentId())))
                 .toList());
-        CompletableFuture<?> topUp = getTopUpAmount() == 0 ? CompletableFuture.completedFuture(null) : refresher.runTask(() -> {
-            long amount = context.store().state.fundings.isEmpty() ? getTopUpAmount() : 0;
-            return amount == 0 ? CompletableFuture.completedFuture(null) : funder.fundLock(terms, amount, null).thenAccept(_ -> {});
-        });
+        CompletableFuture<?> topUp = getTopUpAmount() == 0
+                ? CompletableFuture.completedFuture(null)
+                : refresher.runTask(() -> {
+                    long amount = context.store().state.fundings.isEmpty() ? getTopUpAmount() : 0;
+                    return amount == 0
+                            ? CompletableFuture.completedFuture(null)
+                            : funder.fundLock(terms, amount, null).thenAccept(_ -> {});
+                });
         return hasMoved.thenCombine(topUp, (result, _) -> result);
     }
 
@@ -88,7 +99,9 @@ record LockMaintainer(
         return sender.send(spend, false).thenCompose(outcome -> {
             Lock lock = spend.getPayeeLock();
             return outcome.isAccepted() && lock != null && lock.owner().equals(spend.owner())
-                    ? awaitLock(lock, Futures.delay(context.environment(), PROOF_TIMEOUT).thenApply(_ -> true))
+                    ? awaitLock(
+                            lock,
+                            Futures.delay(context.environment(), PROOF_TIMEOUT).thenApply(_ -> true))
                     : CompletableFuture.completedFuture(outcome.isAccepted());
         });
     }
@@ -100,7 +113,8 @@ record LockMaintainer(
             return CompletableFuture.completedFuture(true);
         }
         return CompletableFuture.anyOf(timeout, refresher.awaitFunds(lock.committeeId()), refresher.awaitNextRefresh())
-                .thenCompose(hasFunds -> Objects.equals(hasFunds, true) ? refresher.refresh() : CompletableFuture.completedFuture(null))
+                .thenCompose(hasFunds ->
+                        Objects.equals(hasFunds, true) ? refresher.refresh() : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> awaitLock(lock, timeout));
     }
 }

@@ -29,7 +29,8 @@ record LockSchedule(NetworkParameters parameters) {
     }
 
     /** Returns how long the wallet keeps a finished payment, so that a retry of its invoice gets the same bytes. */
- long getRetentionMillis() { return Math.max(MIN_RETENTION_MILLIS, parameters.getSettlementMarginMillis());
+    long getRetentionMillis() {
+        return Math.max(MIN_RETENTION_MILLIS, parameters.getSettlementMarginMillis());
     }
 
     long getIdleIntervalMillis() {

@@ -1,14 +1,15 @@
 package org.signonce.client.wallet;
 
-import java.util.Set;
 import java.time.Duration;
 import java.util.HashSet;
-import org.signonce.runtime.Backoff;
-import org.signonce.runtime.rpc.CallFailedException;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallFailedException;
+
 /**
  * Runs a wallet's maintenance: on request, and if it is automatic, also when the ledger announces funds or a timer is due.
  * Rounds may overlap, so that one that waits for a silent node delays no incoming funds.
@@ -18,7 +19,7 @@ final class Maintenance {
     private static final int MAX_STEPS = 16;
 
     private static final long TRANSFER_RETRY_MILLIS = 2_000;
- private static final long TOP_UP_DELAY_MILLIS = 1_000;
+    private static final long TOP_UP_DELAY_MILLIS = 1_000;
 
     private final WalletContext context;
     private final Environment environment;
@@ -32,7 +33,12 @@ final class Maintenance {
     private Cancellable timer = Cancellable.NONE;
     private long dueMillis = Long.MAX_VALUE;
 
-    Maintenance(WalletContext context, WalletConfig config, WalletRefresher refresher, RangeRecovery recovery, LockMaintainer locks) {
+    Maintenance(
+            WalletContext context,
+            WalletConfig config,
+            WalletRefresher refresher,
+            RangeRecovery recovery,
+            LockMaintainer locks) {
         this.context = context;
         this.environment = context.environment();
         this.config = config;
@@ -82,13 +88,17 @@ final class Maintenance {
     }
 
     private CompletableFuture<Void> runSteps(boolean repeatsAllOrders, int remainingSteps) {
-        return refresher.refresh().thenCompose(_ -> {
+        return refresher
+                .refresh()
+                .thenCompose(_ -> {
                     if (remainingSteps == 0) {
                         return CompletableFuture.completedFuture(false);
                     }
                     watchCommittees();
                     // Repeating a transfer that stays pending takes seconds, so only the first step does.
-                    var transfers = remainingSteps == MAX_STEPS ? locks.repeatTransfers() : CompletableFuture.completedFuture(false);
+                    var transfers = remainingSteps == MAX_STEPS
+                            ? locks.repeatTransfers()
+                            : CompletableFuture.completedFuture(false);
                     var actions = List.of(recovery.recoverRanges(repeatsAllOrders), transfers, locks.maintainLocks());
                     // The transfers may take longer than the next coins take to become overdue.
                     var _ = actions.getFirst().thenRun(this::scheduleRecovery);
@@ -122,7 +132,10 @@ final class Maintenance {
         scheduleRecovery();
         List<OpenSpend> transfers = store.state.listActiveTransfers();
         if (!transfers.isEmpty()) {
-            scheduleRound(transfers.stream().allMatch(open -> open.isAccepted) ? config.releaseDelay().toMillis() : TRANSFER_RETRY_MILLIS);
+            scheduleRound(
+                    transfers.stream().allMatch(open -> open.isAccepted)
+                            ? config.releaseDelay().toMillis()
+                            : TRANSFER_RETRY_MILLIS);
         }
     }
 

@@ -1,10 +1,11 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.codec.ByteReader;
 import java.util.List;
-import org.signonce.protocol.codec.Encodable;
-import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+
 /**
  * A spend that the wallet has signed and that it still tracks. Signatures are deterministic, so signing it again yields
  * the same bytes.
@@ -69,7 +70,8 @@ final class OpenSpend implements Encodable {
         return switch (kind) {
             case PAYMENT -> RecoveryPlanner.Role.TAP;
             case TRANSFER -> paysOwner() ? RecoveryPlanner.Role.OWN_TRANSFER : RecoveryPlanner.Role.PENDING_TRANSFER;
-            case UNDECIDED_TRANSFER, VOIDED_TRANSFER -> paysOwner() ? RecoveryPlanner.Role.OWN_TRANSFER : RecoveryPlanner.Role.REFUSED_TRANSFER;
+            case UNDECIDED_TRANSFER, VOIDED_TRANSFER ->
+                paysOwner() ? RecoveryPlanner.Role.OWN_TRANSFER : RecoveryPlanner.Role.REFUSED_TRANSFER;
         };
     }
 }

@@ -2,6 +2,7 @@ package org.signonce.client.wallet;
 
 import java.time.Duration;
 import org.signonce.runtime.Environment;
+
 /** Tells when signed coins are overdue. Ledger time is too coarse for that, and the wall clock may step. */
 final class OverdueTimer {
     private final Environment environment;
@@ -32,6 +33,7 @@ final class OverdueTimer {
                 && store.clock.ledgerTimeMillis() - time.ledgerTimeMillis() >= delayMillis + batchIntervalMillis) {
             return 0;
         }
-        return Math.max(0, (startMillis == null ? openedMillis : startMillis) + delayMillis - environment.getMonotonicMillis());
+        return Math.max(
+                0, (startMillis == null ? openedMillis : startMillis) + delayMillis - environment.getMonotonicMillis());
     }
 }

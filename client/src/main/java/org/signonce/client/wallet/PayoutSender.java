@@ -1,12 +1,13 @@
 package org.signonce.client.wallet;
 
 import java.util.ArrayList;
-import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.runtime.rpc.CallFailedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.signonce.protocol.Arguments;
 import java.util.stream.IntStream;
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallFailedException;
+
 /** Sends a list of transfers in bounded chunks. Each has a request key of its own, so repeating the list pays nobody twice. */
 record PayoutSender(TransferService transfers, List<Payout> payouts, String requestKey) {
     /** Leaves room in the history, which answers a repetition. */
@@ -28,8 +29,10 @@ record PayoutSender(TransferService transfers, List<Payout> payouts, String requ
                         .toList())
                 .thenCompose(chunk -> {
                     results.addAll(chunk);
-                    if (results.size() < payouts.size() && chunk.stream().noneMatch(result -> result.isAccepted() || result.refusal() != null)) {
-                        throw new CallFailedException(ErrorCode.UNAVAILABLE,
+                    if (results.size() < payouts.size()
+                            && chunk.stream().noneMatch(result -> result.isAccepted() || result.refusal() != null)) {
+                        throw new CallFailedException(
+                                ErrorCode.UNAVAILABLE,
                                 "the network stopped answering at payout %d of %d; repeat the call with %s"
                                         .formatted(results.size() - chunk.size() + 1, payouts.size(), requestKey));
                     }

@@ -1,27 +1,28 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.api.gateway.ReleaseOutcome;
-import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import java.time.Duration;
 import java.util.ArrayList;
-import org.signonce.client.gateway.GatewayClient;
-import org.signonce.protocol.api.ledger.Operation;
-import java.util.concurrent.CompletableFuture;
-import org.signonce.client.dispatch.GatewayRouter;
-import java.util.stream.Stream;
-import java.util.Set;
-import org.signonce.runtime.Backoff;
-import org.signonce.protocol.PartitionKey;
-import org.signonce.runtime.Environment;
 import java.util.HashSet;
-import org.signonce.client.ledger.LedgerClient;
 import java.util.List;
-import org.signonce.protocol.api.ledger.SignedOperation;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.signonce.client.dispatch.GatewayRouter;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.protocol.api.ledger.Outcome;
-import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.api.gateway.ReleaseOutcome;
+import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Backoff;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Endpoint;
+
 /** Carries out the plans of {@link RecoveryPlanner}: it has the coins released that were signed and did not settle in time. */
 final class RangeRecovery {
     private static final Duration TIMEOUT = Duration.ofSeconds(6);
@@ -81,7 +82,11 @@ final class RangeRecovery {
         RecoveryPlanner.Plan plan = planRecovery();
         Set<Input> attempted = new HashSet<>(state.waitingRanges.keySet());
         attempted.addAll(orderedRanges);
-        if (!attempted.containsAll(plan.orders()) || state.locks.values().stream().anyMatch(held -> held.findObservationTime().filter(timer::isOverdue).isPresent())) {
+        if (!attempted.containsAll(plan.orders())
+                || state.locks.values().stream()
+                        .anyMatch(held -> held.findObservationTime()
+                                .filter(timer::isOverdue)
+                                .isPresent())) {
             return Math.min(delayMillis, 250);
         }
         return plan.voidIndexes().isEmpty() && plan.orders().isEmpty()
@@ -95,11 +100,16 @@ final class RangeRecovery {
                 state.locks.values().stream()
                         .filter(HeldLock::isReady)
                         .map(held -> new RecoveryPlanner.LiveLock(
-                                held.id, held.settledRanges, held.overdueOffset, !schedule.isSpendable(held.lock, timeMillis)))
+                                held.id,
+                                held.settledRanges,
+                                held.overdueOffset,
+                                !schedule.isSpendable(held.lock, timeMillis)))
                         .toList(),
                 state.openSpends.values().stream()
                         .map(open -> new RecoveryPlanner.KnownSpend(
-                                open.getRole(), open.spend.inputs(), timer.isOverdue(open.signingTime),
+                                open.getRole(),
+                                open.spend.inputs(),
+                                timer.isOverdue(open.signingTime),
                                 open.kind == OpenSpend.Kind.VOIDED_TRANSFER))
                         .toList());
     }
@@ -139,25 +149,37 @@ final class RangeRecovery {
                         state.networkId, state.getLock(range).getProvenLock(), range.offset(), range.amount(), key))
                 .toList();
         store.saveCheckpoint();
-        return store.awaitDurable().thenCompose(_ -> sendOrders(orders, List.of())).thenApply(_ -> {
-            ranges.forEach(orderedRanges::remove);
-            if (!ranges.isEmpty()) {
-                retryMillis = environment.getMonotonicMillis() + backoff.nextDelay().toMillis();
-            }
-            return ranges.stream().anyMatch(range -> state.waitingRanges.get(range) != WaitingRange.Reason.NO_QUORUM);
-        });
+        return store.awaitDurable()
+                .thenCompose(_ -> sendOrders(orders, List.of()))
+                .thenApply(_ -> {
+                    ranges.forEach(orderedRanges::remove);
+                    if (!ranges.isEmpty()) {
+                        retryMillis = environment.getMonotonicMillis()
+                                + backoff.nextDelay().toMillis();
+                    }
+                    return ranges.stream()
+                            .anyMatch(range -> state.waitingRanges.get(range) != WaitingRange.Reason.NO_QUORUM);
+                });
     }
 
     private CompletableFuture<Void> sendOrders(List<ReleaseOrder> orders, List<Endpoint> failedGateways) {
         Endpoint gateway = orders.isEmpty() || failedGateways.size() == MAX_GATEWAYS
                 ? null
-                : router.selectGateway(PartitionKey.compute(state.networkId, orders.getFirst().lock().lock().committeeId(), state.owner), failedGateways);
+                : router.selectGateway(
+                        PartitionKey.compute(
+                                state.networkId, orders.getFirst().lock().lock().committeeId(), state.owner),
+                        failedGateways);
         if (gateway == null) {
             return CompletableFuture.completedFuture(null);
         }
-        List<CompletableFuture<ReleaseOutcome>> outcomes =
-                orders.stream().map(_ -> new CompletableFuture<ReleaseOutcome>()).toList();
-        gateways.releaseCoins(gateway, orders, TIMEOUT, (index, outcome) -> outcomes.get(index).complete(outcome));
+        List<CompletableFuture<ReleaseOutcome>> outcomes = orders.stream()
+                .map(_ -> new CompletableFuture<ReleaseOutcome>())
+                .toList();
+        gateways.releaseCoins(
+                gateway,
+                orders,
+                TIMEOUT,
+                (index, outcome) -> outcomes.get(index).complete(outcome));
         return Futures.collect(outcomes).thenCompose(answers -> {
             List<ReleaseOrder> unanswered = new ArrayList<>();
             for (int index = 0; index < orders.size(); index++) {
@@ -167,15 +189,19 @@ final class RangeRecovery {
                 }
             }
             store.saveCheckpoint();
-            return sendOrders(unanswered, Stream.concat(failedGateways.stream(), Stream.of(gateway)).toList());
+            return sendOrders(
+                    unanswered,
+                    Stream.concat(failedGateways.stream(), Stream.of(gateway)).toList());
         });
     }
 
     /** Only the ledger says where coins are, so even a consumed range stays listed until a refresh confirms that. */
     private void recordOutcome(Input range, ReleaseOutcome outcome) {
-        state.waitingRanges.putLast(range, switch (outcome) {
-            case CONSUMED, HELD, LOCK_CLOSED -> WaitingRange.Reason.HELD_BY_OPERATORS;
-            case UNAVAILABLE, INVALID -> WaitingRange.Reason.NO_QUORUM;
-        });
+        state.waitingRanges.putLast(
+                range,
+                switch (outcome) {
+                    case CONSUMED, HELD, LOCK_CLOSED -> WaitingRange.Reason.HELD_BY_OPERATORS;
+                    case UNAVAILABLE, INVALID -> WaitingRange.Reason.NO_QUORUM;
+                });
     }
 }

@@ -1,12 +1,13 @@
 package org.signonce.client.wallet;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
-import org.signonce.protocol.crypto.Hash;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.crypto.Hash;
+
 /** Decides which spends a wallet voids and which coins it has released. Both SDKs run sdk/recovery-cases.json against it. */
 public final class RecoveryPlanner {
     public enum Role {
@@ -47,7 +48,9 @@ public final class RecoveryPlanner {
         List<Input> releasable = new ArrayList<>();
         for (int index = 0; index < spends.size(); index++) {
             KnownSpend spend = spends.get(index);
-            List<Input> inputs = spend.inputs().stream().filter(input -> servedIds.contains(input.lockId())).toList();
+            List<Input> inputs = spend.inputs().stream()
+                    .filter(input -> servedIds.contains(input.lockId()))
+                    .toList();
             if (!spend.isOverdue() || spend.role() == Role.PENDING_TRANSFER) {
                 assigned.addAll(inputs);
             } else if (spend.role() != Role.OWN_TRANSFER || spend.isVoided()) {

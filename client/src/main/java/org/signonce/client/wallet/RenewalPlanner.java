@@ -1,10 +1,10 @@
 package org.signonce.client.wallet;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Predicate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Spend;
@@ -63,7 +63,8 @@ final class RenewalPlanner {
                 .filter(held -> schedule.isLastRenewalStep(held.lock, timeMillis))
                 .toList());
         Set<Integer> busyIds = findBusyCommittees(timeMillis);
-        moving.removeIf(held -> busyIds.contains(held.lock.committeeId()) && !schedule.isLastRenewalStep(held.lock, timeMillis));
+        moving.removeIf(held ->
+                busyIds.contains(held.lock.committeeId()) && !schedule.isLastRenewalStep(held.lock, timeMillis));
         return InputSelector.splitIntoSpends(moving, Math.max(urgentAmount, Math.ceilDiv(totalAmount, 2)));
     }
 
@@ -79,7 +80,8 @@ final class RenewalPlanner {
             if (open.getRole() == RecoveryPlanner.Role.OWN_TRANSFER
                     && !state.isConsumed(open.spend)
                     && state.waitingRanges.get(open.spend.inputs().getFirst()) != WaitingRange.Reason.HELD_BY_OPERATORS
-                    && open.spend.inputs().stream().allMatch(input -> schedule.isSpendable(state.getLock(input).lock, timeMillis))) {
+                    && open.spend.inputs().stream()
+                            .allMatch(input -> schedule.isSpendable(state.getLock(input).lock, timeMillis))) {
                 busyIds.add(open.spend.committeeId());
             }
         }

@@ -1,9 +1,10 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+
 /**
  * When coins were signed, or first seen to be signed.
  *

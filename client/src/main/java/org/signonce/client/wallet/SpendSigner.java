@@ -1,6 +1,5 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.Input;
@@ -9,6 +8,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
@@ -71,7 +71,8 @@ final class SpendSigner {
         WalletState state = store.state;
         int committeeId = state.getLock(inputs.getFirst()).lock.committeeId();
         Spend spend = new Spend(state.networkId, state.owner, committeeId, inputs, payee, paymentId);
-        var time = new SigningTime(store.clock.estimateSigningTimeMillis(environment), environment.getMonotonicMillis());
+        var time =
+                new SigningTime(store.clock.estimateSigningTimeMillis(environment), environment.getMonotonicMillis());
         store.appendSpend(new OpenSpend(spend, kind, time));
         return spend;
     }

@@ -1,12 +1,13 @@
 package org.signonce.client.wallet;
 
-import java.util.StringJoiner;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.Comparator;
 import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.signonce.protocol.Input;
-import java.util.Comparator;
+
 /** Finds the coins for an amount, waits briefly for coins that are moving, and explains a shortfall. */
 record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintenance maintenance) {
     private static final Duration MAX_WAIT = Duration.ofSeconds(2);
@@ -21,7 +22,8 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
 
     /** Returns false if {@code amount} would be paid from a committee other than {@code committeeId}. */
     boolean needsNoOtherCommittee(long amount, int committeeId) {
-        return findInputs(amount).stream().allMatch(input -> context.store().state.getLock(input).lock.committeeId() == committeeId);
+        return findInputs(amount).stream()
+                .allMatch(input -> context.store().state.getLock(input).lock.committeeId() == committeeId);
     }
 
     /** Returns the inputs of the spends that together take every spendable coin. */
@@ -39,12 +41,14 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
         return runAfterRefresh(amount, signer, Futures.delay(context.environment(), MAX_WAIT));
     }
 
-    private <T> CompletableFuture<T> runAfterRefresh(long amount, Supplier<CompletableFuture<T>> signer, CompletableFuture<Void> timeout) {
-        return CompletableFuture.anyOf(timeout, refresher.awaitNextRefresh())
-                .thenCompose(_ -> {
-                    maintenance.expectSettlement();
-                    return timeout.isDone() || !isAboutToCover(amount) ? signer.get() : runAfterRefresh(amount, signer, timeout);
-                });
+    private <T> CompletableFuture<T> runAfterRefresh(
+            long amount, Supplier<CompletableFuture<T>> signer, CompletableFuture<Void> timeout) {
+        return CompletableFuture.anyOf(timeout, refresher.awaitNextRefresh()).thenCompose(_ -> {
+            maintenance.expectSettlement();
+            return timeout.isDone() || !isAboutToCover(amount)
+                    ? signer.get()
+                    : runAfterRefresh(amount, signer, timeout);
+        });
     }
 
     private boolean isAboutToCover(long amount) {
@@ -57,7 +61,8 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
 
     private List<Input> findInputs(long amount) {
         LedgerClock clock = context.store().clock;
-        List<Input> inputs = InputSelector.selectInputs(listLocks(clock.estimateTimeMillis(context.environment())), amount);
+        List<Input> inputs =
+                InputSelector.selectInputs(listLocks(clock.estimateTimeMillis(context.environment())), amount);
         // If the wall clock has stepped forward, only the last ledger time finds the locks that are still spendable.
         return inputs.isEmpty() ? InputSelector.selectInputs(listLocks(clock.ledgerTimeMillis()), amount) : inputs;
     }
@@ -65,15 +70,19 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
     private List<HeldLock> listLocks(long timeMillis) {
         WalletState state = context.store().state;
         return state.locks.values().stream()
-                .filter(held -> held.isReady() && held.getUnsignedAmount() > 0 && context.schedule().isSpendable(held.lock, timeMillis))
-                .sorted(Comparator.comparingLong(held -> state.committeePenalties.getOrDefault(held.lock.committeeId(), 0L)))
+                .filter(held -> held.isReady()
+                        && held.getUnsignedAmount() > 0
+                        && context.schedule().isSpendable(held.lock, timeMillis))
+                .sorted(Comparator.comparingLong(
+                        held -> state.committeePenalties.getOrDefault(held.lock.committeeId(), 0L)))
                 .toList();
     }
 
     private WalletException explainShortfall(long amount) {
         Balance balance = BalanceCalculator.computeBalance(context);
         if (balance.spendable() >= amount) {
-            return new WalletException(WalletException.Code.FRAGMENTED_FUNDS,
+            return new WalletException(
+                    WalletException.Code.FRAGMENTED_FUNDS,
                     "the wallet has %d, but must merge its funds before it can pay %d at once; go online and synchronize it"
                             .formatted(balance.spendable(), amount));
         }
@@ -82,10 +91,14 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
         balance.waits().forEach(wait -> message.add(wait.describe()));
         boolean needsTopUp = balance.spendable() + balance.pending() + balance.awaitingReclaim() < amount;
         if (needsTopUp) {
-            message.add(balance.account() > 0 ? "fund it from the %d in its account".formatted(balance.account()) : "top it up");
+            message.add(
+                    balance.account() > 0
+                            ? "fund it from the %d in its account".formatted(balance.account())
+                            : "top it up");
         }
         boolean awaitsReclaim = !needsTopUp && balance.spendable() + balance.pending() < amount;
         return new WalletException(
-                awaitsReclaim ? WalletException.Code.AWAITING_RECLAIM : WalletException.Code.INSUFFICIENT_FUNDS, message.toString());
+                awaitsReclaim ? WalletException.Code.AWAITING_RECLAIM : WalletException.Code.INSUFFICIENT_FUNDS,
+                message.toString());
     }
 }

@@ -1,6 +1,7 @@
 package org.signonce.client.wallet;
 
 import java.util.List;
+
 /**
  * The result of moving a wallet's funds to another key.
  *

@@ -1,11 +1,17 @@
 package org.signonce.client.wallet;
 
 import java.time.Duration;
-import org.signonce.protocol.crypto.PublicKey;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.crypto.PublicKey;
+
 /** Moves all funds of a wallet to another key. It needs no request ID, because a repetition finds only what is left. */
-record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance maintenance, TransferService transfers, LockFunder funder) {
+record Sweeper(
+        WalletContext context,
+        WalletRefresher refresher,
+        Maintenance maintenance,
+        TransferService transfers,
+        LockFunder funder) {
     private static final Duration SETTLEMENT_POLL_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_SETTLEMENT_POLLS = 20;
 
@@ -13,23 +19,36 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
     CompletableFuture<Sweep> sweep(PublicKey recipient) {
         recipient.requireValidPoint();
         if (recipient.equals(context.store().state.owner)) {
-            throw new IllegalArgumentException("recipient is the wallet's own key; a sweep needs the key of a new wallet");
+            throw new IllegalArgumentException(
+                    "recipient is the wallet's own key; a sweep needs the key of a new wallet");
         }
-        return refresher.refresh()
+        return refresher
+                .refresh()
                 .thenCompose(_ -> moveFunds(recipient))
-                .thenCompose(firstAmount -> maintenance.synchronize()
+                .thenCompose(firstAmount -> maintenance
+                        .synchronize()
                         .thenCompose(_ -> moveFunds(recipient))
                         .thenApply(secondAmount -> firstAmount + secondAmount))
-                .thenCompose(movedAmount -> awaitSettlement(MAX_SETTLEMENT_POLLS).thenApply(_ -> {
-                    Balance balance = BalanceCalculator.computeBalance(context);
-                    long waitingAmount = balance.waits().stream().mapToLong(Wait::amount).sum();
-                    return new Sweep(movedAmount, balance.spendable() + balance.account() + balance.reserved() + waitingAmount, balance.waits());
-                }));
+                .thenCompose(movedAmount -> awaitSettlement(MAX_SETTLEMENT_POLLS)
+                        .thenApply(_ -> {
+                            Balance balance = BalanceCalculator.computeBalance(context);
+                            long waitingAmount = balance.waits().stream()
+                                    .mapToLong(Wait::amount)
+                                    .sum();
+                            return new Sweep(
+                                    movedAmount,
+                                    balance.spendable() + balance.account() + balance.reserved() + waitingAmount,
+                                    balance.waits());
+                        }));
     }
 
     private CompletableFuture<Long> moveFunds(PublicKey recipient) {
-        return transfers.sendEverything(recipient)
-                .thenApply(sent -> sent.stream().filter(Transfer::isAccepted).mapToLong(transfer -> transfer.spend().amount()).sum())
+        return transfers
+                .sendEverything(recipient)
+                .thenApply(sent -> sent.stream()
+                        .filter(Transfer::isAccepted)
+                        .mapToLong(transfer -> transfer.spend().amount())
+                        .sum())
                 .thenCombine(refresher.runTask(() -> moveAccount(recipient)), Long::sum);
     }
 
@@ -49,7 +68,8 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
     }
 
     private CompletableFuture<Void> awaitSettlement(int remainingPolls) {
-        return remainingPolls == 0 || context.store().state.listActiveTransfers().isEmpty()
+        return remainingPolls == 0
+                        || context.store().state.listActiveTransfers().isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : Futures.delay(context.environment(), SETTLEMENT_POLL_INTERVAL)
                         .thenCompose(_ -> refresher.refresh())

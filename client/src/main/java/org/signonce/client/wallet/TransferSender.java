@@ -49,7 +49,8 @@ final class TransferSender {
         Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2), environment.getRandom());
         CompletableFuture<PaymentOutcome> outcome = signer.signPayment(spend)
                 .thenCompose(payment -> Futures.<Answer>capture(callback -> attemptSend(payment, backoff, 0, callback)))
-                .thenCompose(answer -> finishSend(spend, answer.outcome(), firstSubmission && answer.attemptIndex() == 0));
+                .thenCompose(
+                        answer -> finishSend(spend, answer.outcome(), firstSubmission && answer.attemptIndex() == 0));
         outcomeBySpend.put(spend, outcome);
         return outcome;
     }

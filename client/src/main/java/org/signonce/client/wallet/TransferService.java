@@ -1,17 +1,18 @@
 package org.signonce.client.wallet;
 
-import java.util.Optional;
-import org.signonce.protocol.Payee;
-import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.runtime.rpc.CallFailedException;
-import org.signonce.protocol.crypto.PublicKey;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.Spend;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallFailedException;
+
 /** Pays other wallets, at most once for each request. */
 final class TransferService {
     /** Bounds the transfers that the wallet has not seen on the ledger. */
@@ -28,7 +29,13 @@ final class TransferService {
     private final TransferSender sender;
     private final SpendableFunds funds;
 
-    TransferService(WalletContext context, SpendSigner signer, WalletRefresher refresher, CommitteeFinder finder, TransferSender sender, SpendableFunds funds) {
+    TransferService(
+            WalletContext context,
+            SpendSigner signer,
+            WalletRefresher refresher,
+            CommitteeFinder finder,
+            TransferSender sender,
+            SpendableFunds funds) {
         this.store = context.store();
         this.state = store.state;
         this.schedule = context.schedule();
@@ -39,7 +46,8 @@ final class TransferService {
         this.funds = funds;
     }
 
-    CompletableFuture<Transfer> send(Payout payout, String requestKey) { return sendOnce(payout, signer.derivePaymentId(requestKey), requestKey);
+    CompletableFuture<Transfer> send(Payout payout, String requestKey) {
+        return sendOnce(payout, signer.derivePaymentId(requestKey), requestKey);
     }
 
     /** If the last such call had no final result, and was at most an hour ago, this one resumes its transfer. */
@@ -53,7 +61,8 @@ final class TransferService {
         return result.handle((transfer, failure) -> {
                     if (failure == null && !transfer.isAccepted()) {
                         state.requests.addRequest(requestKey, new RequestTable.Request(transfer.spend(), null, false));
-                    } else if (earlier != null && (failure == null || Futures.unwrap(failure) instanceof WalletException)) {
+                    } else if (earlier != null
+                            && (failure == null || Futures.unwrap(failure) instanceof WalletException)) {
                         state.requests.removeRequest(requestKey);
                     } else {
                         return result;
@@ -71,12 +80,17 @@ final class TransferService {
         return finder.requireCommittee(recipient, _ -> false)
                 .thenCompose(committeeId -> Futures.collect(funds.listWholeLockInputs().stream()
                         .map(inputs -> startTransfer(
-                                inputs, recipient, signer.createPaymentId(), committeeId, store.clock.ledgerTimeMillis()))
+                                inputs,
+                                recipient,
+                                signer.createPaymentId(),
+                                committeeId,
+                                store.clock.ledgerTimeMillis()))
                         .toList()));
     }
 
     private boolean isResumable(Spend spend) {
-        long sentMillis = Objects.requireNonNull(spend.getPayeeLock(), "lock of a transfer").fallbackTimeMillis()
+        long sentMillis = Objects.requireNonNull(spend.getPayeeLock(), "lock of a transfer")
+                        .fallbackTimeMillis()
                 - schedule.parameters().lockLifetimeMillis();
         return state.openSpends.containsKey(spend.paymentId())
                 || store.clock.ledgerTimeMillis() - sentMillis <= RESUME_PERIOD_MILLIS;
@@ -86,12 +100,20 @@ final class TransferService {
         PublicKey recipient = payout.recipient();
         long amount = payout.amount();
         // The second lookup finds a concurrent call with the same key.
-        return repeatTransfer(payout, paymentId, requestKey).orElseGet(() -> awaitCapacity()
-                .thenCompose(_ -> refresher.readRecentTime())
-                .thenCompose(timeMillis -> finder.requireCommittee(recipient, committeeId -> funds.needsNoOtherCommittee(amount, committeeId))
-                        .thenCompose(committeeId -> funds.runWithFunds(amount, () -> repeatTransfer(payout, paymentId, requestKey)
-                                .orElseGet(() -> startTransfer(
-                                        funds.selectInputs(amount), recipient, paymentId, committeeId, timeMillis))))));
+        return repeatTransfer(payout, paymentId, requestKey)
+                .orElseGet(() -> awaitCapacity()
+                        .thenCompose(_ -> refresher.readRecentTime())
+                        .thenCompose(timeMillis -> finder.requireCommittee(
+                                        recipient, committeeId -> funds.needsNoOtherCommittee(amount, committeeId))
+                                .thenCompose(committeeId -> funds.runWithFunds(
+                                        amount,
+                                        () -> repeatTransfer(payout, paymentId, requestKey)
+                                                .orElseGet(() -> startTransfer(
+                                                        funds.selectInputs(amount),
+                                                        recipient,
+                                                        paymentId,
+                                                        committeeId,
+                                                        timeMillis))))));
     }
 
     private CompletableFuture<Void> awaitCapacity() {
@@ -100,8 +122,10 @@ final class TransferService {
         }
         return refresher.refresh().thenRun(() -> {
             if (state.openSpends.size() >= MAX_OPEN_SPENDS) {
-                throw new CallFailedException(ErrorCode.OVERLOADED,
-                        "%d spends have not reached the ledger; nothing was sent, so repeat the call later".formatted(state.openSpends.size()));
+                throw new CallFailedException(
+                        ErrorCode.OVERLOADED,
+                        "%d spends have not reached the ledger; nothing was sent, so repeat the call later"
+                                .formatted(state.openSpends.size()));
             }
         });
     }
@@ -109,14 +133,17 @@ final class TransferService {
     private CompletableFuture<Transfer> startTransfer(
             List<Input> inputs, PublicKey recipient, PaymentId paymentId, int committeeId, long timeMillis) {
         // A receiver accepts the spend only before this limit, which bounds an estimate of the time.
-        long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis() - schedule.parameters().acceptMarginMillis();
-        Payee payee = new Payee.NewLock(schedule.createTerms(recipient, committeeId, Math.min(timeMillis, limitMillis)));
+        long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis()
+                - schedule.parameters().acceptMarginMillis();
+        Payee payee =
+                new Payee.NewLock(schedule.createTerms(recipient, committeeId, Math.min(timeMillis, limitMillis)));
         Spend spend = signer.createTransfer(inputs, payee, paymentId);
         return sender.send(spend, true).thenApply(outcome -> Transfer.of(spend, outcome));
     }
 
     /** Returns an empty value if nothing is signed for {@code paymentId}. */
-    private Optional<CompletableFuture<Transfer>> repeatTransfer(Payout payout, PaymentId paymentId, String requestKey) {
+    private Optional<CompletableFuture<Transfer>> repeatTransfer(
+            Payout payout, PaymentId paymentId, String requestKey) {
         OpenSpend open = state.openSpends.get(paymentId);
         Optional<CompletableFuture<Transfer>> finished = findFinished(payout, paymentId, requestKey);
         if (open == null || finished.isPresent()) {
@@ -125,23 +152,29 @@ final class TransferService {
         Spend spend = requireMatch(open.spend, payout, requestKey);
         if (open.isActiveTransfer() && !state.isConsumed(spend)) {
             return Optional.of(sender.send(spend, false)
-                    .thenApply(outcome -> new Transfer(spend, open.isAccepted || outcome.isAccepted(), outcome.certificate())));
+                    .thenApply(outcome ->
+                            new Transfer(spend, open.isAccepted || outcome.isAccepted(), outcome.certificate())));
         }
         // A refresh reads the coins before the decision, so consumed coins without a decision belong to another spend.
-        return Optional.of(refresher.refresh().thenCompose(_ -> findFinished(payout, paymentId, requestKey)
-                .orElseGet(() -> state.isConsumed(spend)
-                        ? CompletableFuture.failedFuture(createFailure(spend))
-                        : CompletableFuture.completedFuture(new Transfer(spend, open.isAccepted, null)))));
+        return Optional.of(refresher
+                .refresh()
+                .thenCompose(_ -> findFinished(payout, paymentId, requestKey)
+                        .orElseGet(() -> state.isConsumed(spend)
+                                ? CompletableFuture.failedFuture(createFailure(spend))
+                                : CompletableFuture.completedFuture(new Transfer(spend, open.isAccepted, null)))));
     }
 
     private Optional<CompletableFuture<Transfer>> findFinished(Payout payout, PaymentId paymentId, String requestKey) {
-        return store.history.findTransfer(paymentId).map(read -> read.thenApply(record -> {
-            Spend spend = requireMatch(Objects.requireNonNull(record.spend(), "spend of a transfer"), payout, requestKey);
-            if (record.entry().state() != HistoryEntry.State.COMPLETED) {
-                throw createFailure(spend);
-            }
-            return new Transfer(spend, true, null);
-        }));
+        return store.history
+                .findTransfer(paymentId)
+                .map(read -> read.thenApply(record -> {
+                    Spend spend = requireMatch(
+                            Objects.requireNonNull(record.spend(), "spend of a transfer"), payout, requestKey);
+                    if (record.entry().state() != HistoryEntry.State.COMPLETED) {
+                        throw createFailure(spend);
+                    }
+                    return new Transfer(spend, true, null);
+                }));
     }
 
     private static Spend requireMatch(Spend spend, Payout payout, String requestKey) {
@@ -152,7 +185,8 @@ final class TransferService {
     }
 
     private static WalletException createFailure(Spend spend) {
-        return new WalletException(WalletException.Code.REFUSED,
+        return new WalletException(
+                WalletException.Code.REFUSED,
                 "transfer %s has failed and cost nothing; send it again as a new request".formatted(spend.id()));
     }
 }

@@ -1,13 +1,18 @@
 package org.signonce.client.wallet;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Funds that cannot pay now, and what they wait for.
  *
  * @param expectedTimeMillis the ledger time at which they can pay, or null if no time is known
  * @param remainingMillis the estimated time until then, or null
  */
-public record Wait(Reason reason, long amount, @Nullable Long expectedTimeMillis, @Nullable Long remainingMillis) {
+public record Wait(
+        Reason reason,
+        long amount,
+        @Nullable Long expectedTimeMillis,
+        @Nullable Long remainingMillis) {
     /** The names are stable. */
     public enum Reason {
         NEW_LOCK("is moving into a new lock, which takes about a second online"),

@@ -1,6 +1,5 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.NetworkParameters;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +8,7 @@ import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.crypto.PublicKey;
@@ -53,7 +53,11 @@ public final class WalletAgent {
         funder = new LockFunder(context);
         finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         refresher = new WalletRefresher(context, timer, poller, funder, finder);
-        maintenance = new Maintenance(context, config, refresher, new RangeRecovery(context, timer, router),
+        maintenance = new Maintenance(
+                context,
+                config,
+                refresher,
+                new RangeRecovery(context, timer, router),
                 new LockMaintainer(context, config.topUpThreshold(), timer, refresher, funder, finder, signer, sender));
         funds = new SpendableFunds(context, refresher, maintenance);
         transfers = new TransferService(context, signer, refresher, finder, sender, funds);
@@ -96,7 +100,8 @@ public final class WalletAgent {
 
     /** Pays many wallets, and returns their results in order. All calls with one list and {@code requestId} pay each once. */
     public CompletableFuture<List<Payout.Result>> sendAll(List<Payout> payouts, String requestId) {
-        return Futures.run(() -> new PayoutSender(transfers, List.copyOf(payouts), RequestTable.createKey(requestId)).sendAll());
+        return Futures.run(
+                () -> new PayoutSender(transfers, List.copyOf(payouts), RequestTable.createKey(requestId)).sendAll());
     }
 
     /** Moves everything that can move now to {@code recipient}. */
@@ -112,7 +117,8 @@ public final class WalletAgent {
     /** Like {@link #getHistory}, after a refresh and with the current reversals and refunds. */
     public CompletableFuture<List<HistoryEntry>> fetchHistory(int limit) {
         WalletHistory history = new WalletHistory(context);
-        return refresher.refresh()
+        return refresher
+                .refresh()
                 .thenCompose(_ -> history.readRecords(limit))
                 .thenCompose(history::updateRecords)
                 .thenApply(WalletHistory::listEntries);
@@ -185,9 +191,12 @@ public final class WalletAgent {
                             .formatted(invoice.paymentId(), invoice.merchant()));
         }
         if (earlier == null) {
-            return signer.signPayment(signer.createPayment(funds.selectInputs(invoice.amount()), payee, invoice.paymentId()));
+            return signer.signPayment(
+                    signer.createPayment(funds.selectInputs(invoice.amount()), payee, invoice.paymentId()));
         }
-        if (!earlier.spend.payee().equals(payee) || earlier.spend.amount() != invoice.amount() || !state.holdsLocks(earlier.spend)) {
+        if (!earlier.spend.payee().equals(payee)
+                || earlier.spend.amount() != invoice.amount()
+                || !state.holdsLocks(earlier.spend)) {
             throw new WalletException(
                     WalletException.Code.PAYMENT_ID_REUSED,
                     "paymentId=%s is already used by spend %s".formatted(invoice.paymentId(), earlier.spend.id()));
@@ -198,8 +207,10 @@ public final class WalletAgent {
     private CompletableFuture<Lock> fundOnce(long amount, String requestKey) {
         Arguments.requirePositive("amount", amount);
         maintenance.scheduleRound(context.schedule().parameters().batchIntervalMillis());
-        return funder.repeatFunding(requestKey, amount).orElseGet(() -> finder.requireCommittee(state.owner, _ -> false)
-                .thenApply(committeeId -> context.schedule().createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()))
-                .thenCompose(terms -> funder.fundLock(terms, amount, requestKey)));
+        return funder.repeatFunding(requestKey, amount)
+                .orElseGet(() -> finder.requireCommittee(state.owner, _ -> false)
+                        .thenApply(committeeId -> context.schedule()
+                                .createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()))
+                        .thenCompose(terms -> funder.fundLock(terms, amount, requestKey)));
     }
 }

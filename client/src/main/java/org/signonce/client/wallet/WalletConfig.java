@@ -18,7 +18,8 @@ import org.signonce.protocol.Arguments;
 public record WalletConfig(
         boolean automaticMaintenance,
         long topUpThreshold,
-        @Nullable Integer preferredCommitteeId, Duration releaseDelay) {
+        @Nullable Integer preferredCommitteeId,
+        Duration releaseDelay) {
     public static final WalletConfig DEFAULT = new WalletConfig(true, 0, null);
 
     public WalletConfig {

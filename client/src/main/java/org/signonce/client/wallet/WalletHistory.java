@@ -1,15 +1,16 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.Spend;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import org.signonce.protocol.api.ledger.SpendStatus;
-import org.signonce.protocol.Arguments;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
-import java.util.Iterator;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.SpendStatus;
+
 /** Lists a wallet's history from its tracked spends and its {@link HistoryLog}. */
 record WalletHistory(WalletContext context) {
     static final int MAX_LIMIT = 10_000;
@@ -27,7 +28,8 @@ record WalletHistory(WalletContext context) {
         return store.history.readNewest(limit).thenApply(finished -> {
             Map<List<Object>, HistoryRecord> records = new LinkedHashMap<>();
             Stream.concat(tracked.stream(), finished.stream())
-                    .forEach(record -> records.put(List.of(record.entry().kind(), record.entry().id()), record));
+                    .forEach(record -> records.put(
+                            List.of(record.entry().kind(), record.entry().id()), record));
             return records.values().stream()
                     .sorted(Comparator.comparingLong(record -> -record.entry().timeMillis()))
                     .limit(limit)
@@ -37,7 +39,9 @@ record WalletHistory(WalletContext context) {
 
     /** Adds what the ledger has decided since the records were written, such as a later refund. */
     CompletableFuture<List<HistoryRecord>> updateRecords(List<HistoryRecord> records) {
-        List<Spend> spends = records.stream().flatMap(record -> Stream.ofNullable(record.spend())).toList();
+        List<Spend> spends = records.stream()
+                .flatMap(record -> Stream.ofNullable(record.spend()))
+                .toList();
         return Futures.<List<SpendStatus>>call(callback -> context.ledger().getSpendStatuses(spends, callback))
                 .thenApply(statuses -> {
                     Iterator<SpendStatus> iterator = statuses.iterator();

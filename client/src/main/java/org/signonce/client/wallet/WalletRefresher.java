@@ -1,10 +1,11 @@
 package org.signonce.client.wallet;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.Environment;
+
 /** Runs a wallet's refreshes and ledger operations one after another, so that an older answer never overwrites a newer one. */
 final class WalletRefresher {
     private static final long MAX_REGISTRY_AGE_MILLIS = 500;
@@ -25,7 +26,12 @@ final class WalletRefresher {
     private @Nullable CompletableFuture<Long> recentTime;
     private long recentTimeReadMillis;
 
-    WalletRefresher(WalletContext context, OverdueTimer timer, CommitteePoller poller, LockFunder funder, CommitteeFinder finder) {
+    WalletRefresher(
+            WalletContext context,
+            OverdueTimer timer,
+            CommitteePoller poller,
+            LockFunder funder,
+            CommitteeFinder finder) {
         this.context = context;
         this.store = context.store();
         this.state = store.state;
@@ -64,7 +70,8 @@ final class WalletRefresher {
     /** Completes at the next batch, or earlier if funds arrive. */
     CompletableFuture<?> awaitLedgerChange() {
         return CompletableFuture.anyOf(Stream.concat(
-                        Stream.of(reader.awaitNextBatch()), context.committees().listCommitteeIds().stream().map(watcher::awaitFunds))
+                        Stream.of(reader.awaitNextBatch()),
+                        context.committees().listCommitteeIds().stream().map(watcher::awaitFunds))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
@@ -72,7 +79,8 @@ final class WalletRefresher {
     CompletableFuture<Long> readRecentTime() {
         Environment environment = context.environment();
         if (recentTime == null
-                || (recentTime.isDone() && environment.getMonotonicMillis() - recentTimeReadMillis > MAX_REGISTRY_AGE_MILLIS)) {
+                || (recentTime.isDone()
+                        && environment.getMonotonicMillis() - recentTimeReadMillis > MAX_REGISTRY_AGE_MILLIS)) {
             recentTime = reader.tryReadRegistryAndTime()
                     .whenComplete((_, _) -> recentTimeReadMillis = environment.getMonotonicMillis());
         }
@@ -94,7 +102,9 @@ final class WalletRefresher {
         return funder.resubmitFundings()
                 .thenCompose(_ -> reader.refresh())
                 .thenCompose(_ -> CompletableFuture.allOf(
-                        Futures.collect(watcher.listMissingCollections().stream().map(funder::submitOperation).toList()),
+                        Futures.collect(watcher.listMissingCollections().stream()
+                                .map(funder::submitOperation)
+                                .toList()),
                         lockReturns(),
                         offsetRecovery.recoverOffsets()))
                 .thenRun(() -> {
@@ -126,9 +136,12 @@ final class WalletRefresher {
 
     private CompletableFuture<Void> lockReturnBalance(int sourceId, long amount) {
         return finder.findCommittee(state.owner, committeeId -> committeeId == sourceId)
-                .thenCompose(target -> target
-                        .map(targetId -> context.schedule().createTerms(state.owner, targetId, store.clock.ledgerTimeMillis()))
+                .thenCompose(target -> target.map(targetId ->
+                                context.schedule().createTerms(state.owner, targetId, store.clock.ledgerTimeMillis()))
                         .map(terms -> funder.lockReturns(sourceId, amount, terms))
-                        .orElseGet(() -> context.committees().rankCommittees(state, null).isEmpty() ? funder.withdrawReturns(sourceId, amount) : CompletableFuture.completedFuture(null)));
+                        .orElseGet(() ->
+                                context.committees().rankCommittees(state, null).isEmpty()
+                                        ? funder.withdrawReturns(sourceId, amount)
+                                        : CompletableFuture.completedFuture(null)));
     }
 }

@@ -1,6 +1,5 @@
 package org.signonce.client.wallet;
 
-import org.signonce.protocol.ProvenLock;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +13,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
@@ -85,7 +85,8 @@ final class WalletState implements Encodable {
             state.reservedAmount = reader.readVarint();
             state.incomingAmount = reader.readVarint();
             state.owedAmount = reader.readVarint();
-            reader.readList("waiting range count", Integer.MAX_VALUE, WaitingRange::readFrom).forEach(waiting -> state.waitingRanges.put(waiting.range(), waiting.reason()));
+            reader.readList("waiting range count", Integer.MAX_VALUE, WaitingRange::readFrom)
+                    .forEach(waiting -> state.waitingRanges.put(waiting.range(), waiting.reason()));
             state.archivedInvoiceCount = reader.readVarint();
             state.recentInvoices.addAll(reader.readList("invoice count", Integer.MAX_VALUE, ByteReader::readLong));
             state.committeePenalties = readCommitteeValues(reader);
@@ -93,23 +94,29 @@ final class WalletState implements Encodable {
             state.openSpends.values().forEach(state::addInvoice);
         }
         if (version >= 3) {
-            state.requests.restore(reader); }
+            state.requests.restore(reader);
+        }
         if (version >= 4) {
             state.returnBalances.putAll(readCommitteeValues(reader));
             state.relockAmount = reader.readVarint();
             state.relockTimeMillis = reader.readVarint();
         }
-        return state; }
+        return state;
+    }
 
     private static Map<Integer, Long> readCommitteeValues(ByteReader reader) {
         Map<Integer, Long> values = new TreeMap<>();
-        reader.readList("committee count", Integer.MAX_VALUE, input -> Map.entry(Committee.readId(input), input.readVarint()))
+        reader.readList(
+                        "committee count",
+                        Integer.MAX_VALUE,
+                        input -> Map.entry(Committee.readId(input), input.readVarint()))
                 .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
         return values;
     }
 
     private static void writeCommitteeValues(ByteWriter writer, Map<Integer, Long> values) {
-        writer.writeList(new ArrayList<>(values.entrySet()),
+        writer.writeList(
+                new ArrayList<>(values.entrySet()),
                 (output, entry) -> output.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
     }
 
@@ -121,7 +128,9 @@ final class WalletState implements Encodable {
                 .writeVarint(reservedAmount)
                 .writeVarint(incomingAmount)
                 .writeVarint(owedAmount)
-                .writeList(waitingRanges.entrySet().stream().map(entry -> new WaitingRange(entry.getKey(), entry.getValue())).toList());
+                .writeList(waitingRanges.entrySet().stream()
+                        .map(entry -> new WaitingRange(entry.getKey(), entry.getValue()))
+                        .toList());
         writer.writeVarint(archivedInvoiceCount).writeList(new ArrayList<>(recentInvoices), ByteWriter::writeLong);
         writeCommitteeValues(writer, committeePenalties);
         writer.write(requests);
@@ -180,8 +189,7 @@ final class WalletState implements Encodable {
 
     private void addInvoice(OpenSpend open) {
         if (open.kind == OpenSpend.Kind.PAYMENT) {
-            recentInvoices.add(computeInvoiceDigest(
-                    open.spend.payee().key(), open.spend.paymentId()));
+            recentInvoices.add(computeInvoiceDigest(open.spend.payee().key(), open.spend.paymentId()));
         }
     }
 

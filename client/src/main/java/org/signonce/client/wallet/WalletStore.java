@@ -1,12 +1,12 @@
 package org.signonce.client.wallet;
 
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.Lock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.codec.ByteReader;
@@ -50,10 +50,10 @@ final class WalletStore {
 
     WalletStore(Environment environment, NetworkParameters parameters, PublicKey owner) {
         this.environment = environment;
- storage = environment.getStorage();
+        storage = environment.getStorage();
         seal = new LogSeal(environment, LOG_NAME);
         log = seal.getLog();
- history = new HistoryLog(environment, parameters.networkId());
+        history = new HistoryLog(environment, parameters.networkId());
         archive = storage.readSnapshot(ARCHIVE_NAME)
                 .map(bytes -> new ByteReader(parameters.networkId(), bytes).readFully(InvoiceArchive::readFrom))
                 .orElseGet(InvoiceArchive::new);

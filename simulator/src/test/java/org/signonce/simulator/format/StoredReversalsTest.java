@@ -1,9 +1,5 @@
 package org.signonce.simulator.format;
 
-import org.signonce.protocol.api.ledger.Funds;
-import org.signonce.protocol.api.ledger.FundsQuery;
-import org.signonce.runtime.rpc.CallResult;
-import org.signonce.client.ledger.LedgerClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.simulator.format.StoredNetwork.TIMEOUT;
 
@@ -20,13 +16,17 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.simulator.network.BlockingLedger;
 
 /**
@@ -165,8 +165,10 @@ class StoredReversalsTest {
     private static void checkBalances(StoredNetwork network, BlockingLedger ledger, List<Payment> reversed) {
         network.simulation.runFor(SETTLEMENT_DELAY.multipliedBy(2));
         PublicKey owner = network.ownerKey.getPublicKey();
-        var client = new LedgerClient(network.bootClient(), network.testbed.directory).setReaderKey(() -> network.ownerKey);
-        CallResult<Funds> funds = network.simulation.await(callback -> client.watchFunds(new FundsQuery(0, owner, List.of(), 0, 0), callback));
+        var client =
+                new LedgerClient(network.bootClient(), network.testbed.directory).setReaderKey(() -> network.ownerKey);
+        CallResult<Funds> funds = network.simulation.await(
+                callback -> client.watchFunds(new FundsQuery(0, owner, List.of(), 0, 0), callback));
         // A wallet of an earlier release has no return balance, so its returns reach the account.
         assertThat(ledger.getAccount(owner).balance() + funds.getOrThrow().returnBalance())
                 .isEqualTo(reversed.stream()

@@ -77,7 +77,9 @@ class FailedTapTest {
     }
 
     private void assertEveryUnpaidCoinIsSpendable() {
-        assertThat(shop.await(device.wallet.refresh())).extracting("spendable", "unsettled").containsExactly(100_000 - shop.getMerchantBalance(), 0L);
+        assertThat(shop.await(device.wallet.refresh()))
+                .extracting("spendable", "unsettled")
+                .containsExactly(100_000 - shop.getMerchantBalance(), 0L);
     }
 
     private void failTap(Predicate<Message> isLost) {

@@ -75,7 +75,9 @@ final class Shop {
                 ledger.issueFunds(key.getPublicKey(), amount);
                 await(wallet.fund(amount));
             }
-            awaitBalance(balance -> balance.pending() == 0, Duration.ofMillis(3_000 + testbed.directory.parameters().getSettlementMarginMillis()));
+            awaitBalance(
+                    balance -> balance.pending() == 0,
+                    Duration.ofMillis(3_000 + testbed.directory.parameters().getSettlementMarginMillis()));
             return this;
         }
 

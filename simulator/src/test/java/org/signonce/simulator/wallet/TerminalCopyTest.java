@@ -1,15 +1,17 @@
 package org.signonce.simulator.wallet;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.signonce.protocol.api.guarantor.GuarantorMethods;
-import org.signonce.client.terminal.TerminalHost;
-import org.signonce.runtime.simulated.SimulatedDisk;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TerminalConfig;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.signonce.client.terminal.TerminalHost;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.runtime.simulated.SimulatedDisk;
+
 /** A copy of a terminal's directory that was made during a tap. */
 class TerminalCopyTest {
     private final Shop shop = new Shop(1);
@@ -27,7 +29,9 @@ class TerminalCopyTest {
                 copies.add(shop.terminalMachine.getDisk().copyDurable());
             }
         });
-        assertThat(shop.submit(tap, shop.await(device.wallet.pay(tap.getInvoice()))).isAccepted()).isTrue();
+        assertThat(shop.submit(tap, shop.await(device.wallet.pay(tap.getInvoice())))
+                        .isAccepted())
+                .isTrue();
         shop.beginTap(50);
         if (hasLaterPayment) {
             device.payAccepted(200);
@@ -46,6 +50,7 @@ class TerminalCopyTest {
 
     private void openTerminal() {
         shop.terminalMachine.losePower();
-        shop.terminal = TerminalHost.openSingle(shop.terminalMachine.boot(), shop.testbed.directory, TerminalConfig.DEFAULT, shop.credential);
+        shop.terminal = TerminalHost.openSingle(
+                shop.terminalMachine.boot(), shop.testbed.directory, TerminalConfig.DEFAULT, shop.credential);
     }
 }

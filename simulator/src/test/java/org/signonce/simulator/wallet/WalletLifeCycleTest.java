@@ -1,9 +1,7 @@
 package org.signonce.simulator.wallet;
 
-import org.signonce.client.wallet.WalletException;
-import org.signonce.client.wallet.Wait;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.Wait;
 import org.signonce.client.wallet.WalletConfig;
+import org.signonce.client.wallet.WalletException;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
@@ -68,7 +68,8 @@ class WalletLifeCycleTest {
         assertThat(shop.ledger.getAccount(device.key.getPublicKey()).balance()).isEqualTo(900);
 
         device.restartAfterPowerLoss();
-        assertThat(device.synchronizeRepeatedly(5, 900).account()).isEqualTo(900); }
+        assertThat(device.synchronizeRepeatedly(5, 900).account()).isEqualTo(900);
+    }
 
     /** The wallet comes online inside the accept margin, or after the fallback time. */
     @ParameterizedTest
@@ -90,7 +91,9 @@ class WalletLifeCycleTest {
                 .extracting("code")
                 .isEqualTo(WalletException.Code.AWAITING_RECLAIM);
         shop.simulation.runFor(Duration.ofMillis(wait.remainingMillis() + 2_000));
-        assertThat(device.wallet.getBalance()).extracting("spendable", "account").containsExactly(900L, 77L);
+        assertThat(device.wallet.getBalance())
+                .extracting("spendable", "account")
+                .containsExactly(900L, 77L);
         device.payAccepted(900);
     }
 

@@ -50,7 +50,7 @@ class WalletPaymentTest {
                 .isEqualTo(WalletException.Code.FRAGMENTED_FUNDS);
 
         assertThat(shop.await(device.wallet.synchronize()).spendable()).isEqualTo(200);
- device.payAccepted(200);
+        device.payAccepted(200);
     }
 
     @Test

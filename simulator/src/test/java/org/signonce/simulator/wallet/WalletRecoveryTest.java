@@ -1,6 +1,5 @@
 package org.signonce.simulator.wallet;
 
-import org.signonce.protocol.api.ledger.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.simulated.SimulatedDisk;
@@ -44,7 +44,8 @@ class WalletRecoveryTest {
 
         shop.simulation.getNetwork().heal();
         assertThat(device.synchronizeRepeatedly(15, 1_000))
-                .extracting("spendable", "waitingRanges").containsExactly(1_000L, List.of());
+                .extracting("spendable", "waitingRanges")
+                .containsExactly(1_000L, List.of());
     }
 
     @Test
@@ -122,7 +123,9 @@ class WalletRecoveryTest {
         lost.signUnusedPayment(700);
         shop.runBatches(12);
         Cancellable voteLoss = dropRequests(shop, "operator-4", "operator-5", "operator-6");
-        assertThat(shop.await(lost.wallet.synchronize()).waitingRanges()).extracting(WaitingRange::reason).containsExactly(WaitingRange.Reason.NO_QUORUM);
+        assertThat(shop.await(lost.wallet.synchronize()).waitingRanges())
+                .extracting(WaitingRange::reason)
+                .containsExactly(WaitingRange.Reason.NO_QUORUM);
         lost.machine.losePower();
         shop.runBatches(10);
         voteLoss.cancel();
@@ -189,13 +192,12 @@ class WalletRecoveryTest {
         shop.await(second.wallet.refresh());
         shop.await(third.wallet.refresh());
         Payment largest = first.signUnusedPayment(100);
- shop.recordAt(largest, 0, 1, 2);
+        shop.recordAt(largest, 0, 1, 2);
         shop.recordAt(third.signUnusedPayment(100), 3, 4);
         shop.recordAt(second.signUnusedPayment(800), 5, 6);
 
         Balance balance = second.synchronizeRepeatedly(15, 1_000);
-        assertThat(balance)
-                .extracting("spendable", "unsettled").containsExactly(900L, 100L);
+        assertThat(balance).extracting("spendable", "unsettled").containsExactly(900L, 100L);
         assertThat(balance.waitingRanges())
                 .extracting(WaitingRange::reason)
                 .containsExactly(WaitingRange.Reason.HELD_BY_OPERATORS);
@@ -329,7 +331,8 @@ class WalletRecoveryTest {
 
         assertThat(first.synchronizeRepeatedly(20, 250).spendable()).isEqualTo(250);
         // Only the second device knows the coins of its tap that the merge did not take.
- second.synchronizeRepeatedly(2, 250); first.synchronizeRepeatedly(1, 250);
+        second.synchronizeRepeatedly(2, 250);
+        first.synchronizeRepeatedly(1, 250);
         first.payAccepted(250);
     }
 

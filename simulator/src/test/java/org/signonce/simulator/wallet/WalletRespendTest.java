@@ -1,31 +1,34 @@
 package org.signonce.simulator.wallet;
 
-import org.signonce.client.wallet.Wait;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import org.signonce.protocol.Spend;
-import org.signonce.client.wallet.Futures;
-import org.signonce.client.wallet.HistoryEntry;
-import org.junit.jupiter.api.Test;
-import org.signonce.client.wallet.Transfer;
-import org.signonce.client.wallet.Payout;
-import org.signonce.client.wallet.WalletConfig;
-import org.signonce.client.wallet.Sweep;
-import java.util.Collections;
-import org.signonce.runtime.simulated.Message;
-import java.util.List;
-import org.signonce.protocol.crypto.PublicKey;
-import java.util.ArrayList;
-import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.client.terminal.Tap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.wallet.Futures;
+import org.signonce.client.wallet.HistoryEntry;
+import org.signonce.client.wallet.Payout;
+import org.signonce.client.wallet.Sweep;
+import org.signonce.client.wallet.Transfer;
+import org.signonce.client.wallet.Wait;
+import org.signonce.client.wallet.WalletConfig;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.simulated.Message;
+
 /** Funds that arrive pay at once, in simulated time, with two committees and 20 batches to a confirmation. */
 class WalletRespendTest {
     private static final Duration RESPEND_LIMIT = Duration.ofSeconds(2);
 
     private final Shop shop = Shop.createWithCommittees(1, 5, 7, 2, 20);
-    private final Shop.Device alice = shop.createWallet(WalletConfig.DEFAULT.withPreferredCommitteeId(0)).fundLocks(10_000);
+    private final Shop.Device alice =
+            shop.createWallet(WalletConfig.DEFAULT.withPreferredCommitteeId(0)).fundLocks(10_000);
 
     @Test
     void transferPaysOnAcrossCommitteesWithAnOperatorDown() {
@@ -35,7 +38,9 @@ class WalletRespendTest {
             Shop.Device recipient = shop.createWallet(WalletConfig.DEFAULT.withPreferredCommitteeId(depth % 2));
             shop.simulation.runFor(Duration.ofMillis(500));
 
-            assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 1_000)).isAccepted()).isTrue();
+            assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 1_000))
+                            .isAccepted())
+                    .isTrue();
 
             recipient.expectSpendable(1_000, RESPEND_LIMIT);
             sender = recipient;
@@ -82,7 +87,8 @@ class WalletRespendTest {
 
     @Test
     void wholeBalancePaysFromFewLocksAfter1000TransfersAndReturns() {
-        Shop.Device other = shop.createWallet(WalletConfig.DEFAULT.withPreferredCommitteeId(1)).fundLocks(10_000);
+        Shop.Device other = shop.createWallet(WalletConfig.DEFAULT.withPreferredCommitteeId(1))
+                .fundLocks(10_000);
         Shop.Device recipient = shop.createWallet(WalletConfig.DEFAULT);
         for (int round = 1; round <= 50; round++) {
             shop.await(Futures.collect(IntStream.range(0, 19)
@@ -100,9 +106,12 @@ class WalletRespendTest {
     @Test
     void paymentWaitsForAMergeInProgress() {
         Shop.Device recipient = shop.createWallet(WalletConfig.DEFAULT);
-        shop.await(alice.wallet.sendAll(Collections.nCopies(12, new Payout(recipient.key.getPublicKey(), 100)), "gifts"));
+        shop.await(
+                alice.wallet.sendAll(Collections.nCopies(12, new Payout(recipient.key.getPublicKey(), 100)), "gifts"));
         shop.simulation.runUntil(
-                () -> recipient.getTotalFunds() == 1_200 && recipient.wallet.getBalance().sumWaits(Wait.Reason.NEW_LOCK) > 0, RESPEND_LIMIT);
+                () -> recipient.getTotalFunds() == 1_200
+                        && recipient.wallet.getBalance().sumWaits(Wait.Reason.NEW_LOCK) > 0,
+                RESPEND_LIMIT);
 
         recipient.payAccepted(1_200);
     }
@@ -143,8 +152,13 @@ class WalletRespendTest {
 
         assertThat(entries)
                 .extracting(entry -> entry.kind() + " " + entry.amount() + " " + entry.state())
-                .containsExactly("PAYMENT 5 PENDING", "TRANSFER_RECEIVED 4 COMPLETED", "TRANSFER_SENT 30 COMPLETED",
-                        "PAYMENT 2 FAILED", "PAYMENT 1 COMPLETED", "TOP_UP 10000 COMPLETED");
+                .containsExactly(
+                        "PAYMENT 5 PENDING",
+                        "TRANSFER_RECEIVED 4 COMPLETED",
+                        "TRANSFER_SENT 30 COMPLETED",
+                        "PAYMENT 2 FAILED",
+                        "PAYMENT 1 COMPLETED",
+                        "TOP_UP 10000 COMPLETED");
         assertThat(entries.get(1).id()).isEqualTo(received.spend().id());
     }
 
@@ -158,15 +172,21 @@ class WalletRespendTest {
         Shop.Device replacement = shop.createWallet(WalletConfig.DEFAULT);
         PublicKey newKey = replacement.key.getPublicKey();
 
-        assertThat(shop.await(restored.wallet.sweep(newKey))).extracting(Sweep::movedAmount, Sweep::remainingAmount).containsExactly(9_650L, 300L);
+        assertThat(shop.await(restored.wallet.sweep(newKey)))
+                .extracting(Sweep::movedAmount, Sweep::remainingAmount)
+                .containsExactly(9_650L, 300L);
         shop.runBatches(8);
         assertThat(shop.await(restored.wallet.sweep(newKey))).isEqualTo(new Sweep(300, 0, List.of()));
 
-        assertThat(shop.await(replacement.wallet.refresh())).extracting("spendable", "account").containsExactly(9_900L, 50L);
+        assertThat(shop.await(replacement.wallet.refresh()))
+                .extracting("spendable", "account")
+                .containsExactly(9_900L, 50L);
         shop.simulation.getNetwork().isolate(List.of(alice.machine.getEndpoint()));
         alice.restartAfterPowerLoss();
         Tap tap = shop.beginTap(10);
-        assertThat(shop.submit(tap, shop.await(alice.wallet.pay(tap.getInvoice()))).isAccepted()).isFalse();
+        assertThat(shop.submit(tap, shop.await(alice.wallet.pay(tap.getInvoice())))
+                        .isAccepted())
+                .isFalse();
     }
 
     private void refund(Spend spend, long amount) {

@@ -1,24 +1,24 @@
 package org.signonce.simulator.wallet;
 
-import org.signonce.client.wallet.WalletConfig;
-import org.signonce.protocol.crypto.SigningKey;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import org.signonce.client.wallet.Payout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.wallet.Payout;
 import org.signonce.client.wallet.Transfer;
+import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallFailedException;
 
@@ -82,14 +82,21 @@ class WalletRetryTest {
     @Test
     void payoutThatAPowerLossInterruptsPaysEachRecipientOnce() {
         Shop.Device sender = shop.createWallet(WalletConfig.DEFAULT).fundLocks(10_000);
-        List<Payout> payouts = Stream.generate(() -> new Payout(SigningKey.generate(shop.testbed.random).getPublicKey(), 10)).limit(600).toList();
+        List<Payout> payouts = Stream.generate(() ->
+                        new Payout(SigningKey.generate(shop.testbed.random).getPublicKey(), 10))
+                .limit(600)
+                .toList();
         var _ = sender.wallet.sendAll(payouts, "wages");
         shop.simulation.runUntil(() -> sender.wallet.getBalance().spendable() < 6_000, Duration.ofSeconds(10));
         sender.restartAfterPowerLoss();
 
         for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(shop.await(sender.wallet.sendAll(payouts, "wages"))).hasSize(600).allMatch(Payout.Result::isAccepted);
-            assertThat(sender.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(5)).spendable()).isEqualTo(4_000);
+            assertThat(shop.await(sender.wallet.sendAll(payouts, "wages")))
+                    .hasSize(600)
+                    .allMatch(Payout.Result::isAccepted);
+            assertThat(sender.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(5))
+                            .spendable())
+                    .isEqualTo(4_000);
             sender.restartAfterPowerLoss();
         }
 
