@@ -24,3 +24,8 @@ recovery in ledger time, which moves in steps of 30 s, and spent overdue coins t
 
 A lock inside the accept margin can neither pay nor be released, so a wallet that comes online then waits for the fallback time and one confirmation.
 A range is not split after `held`, so coins behind 32 held records of one unknown range wait for those.
+
+## Measurement
+
+`./signonce test -Dtest=ProviderBenchmark`, one run on 8 shared cores, at 5-of-7 with two mirrored partitions and depth 20: a cold payout to 1,000 wallets
+took 1.6 s. Three lists of 20,000 transfers from one key ran at 2,556, 5,726 and 6,283 a second, and all were accepted.

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
@@ -65,11 +64,11 @@ final class TransferService {
                             && (failure == null || Futures.unwrap(failure) instanceof WalletException)) {
                         state.requests.removeRequest(requestKey);
                     } else {
-                        return result;
+                        return false;
                     }
-                    return store.commitState().thenCompose(_ -> result);
+                    return true;
                 })
-                .thenCompose(Function.identity());
+                .thenCompose(hasChanged -> hasChanged ? store.commitState().thenCompose(_ -> result) : result);
     }
 
     /** Sends every unsigned coin of the spendable locks to {@code recipient}. */
