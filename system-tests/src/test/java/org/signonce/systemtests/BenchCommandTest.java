@@ -28,7 +28,7 @@ class BenchCommandTest {
                 "wallets": {"count": 200}, "merchants": {"count": 10},
                 "inputs_per_spend": {"min": 1, "max": 3}, "tap_timeout_millis": 30000,
                 "wallet_to_wallet_ratio": 0.1, "duplicate_ratio": 0.2, "abort_ratio": 0.1, "top_up_ratio": 0.1,
-                "flood_rate_per_second": 20
+                "flood_rate_per_second": 20, "respend_ratio": 0.5
               },
               "faults": {"timed": [{"at_seconds": 0, "fault": {"type": "power_loss", "node": "operator-1-0"}}]}
             }""";
@@ -59,6 +59,7 @@ class BenchCommandTest {
                 .containsExactlyInAnyOrder("total", "gateway", "guarantor", "ledger", "load_generator", "watchtower");
         assertThat(report.at("/counters/wallet_to_wallet_transfers").asLong()).isPositive();
         assertThat(report.at("/counters/duplicates").asLong()).isPositive();
+        assertThat(report.at("/counters/arrivals.spendable").asLong()).isPositive();
 
         JsonNode check = runCommand("check", runDirectory.resolve("history"), "--output", "json")
                 .requireSuccess()
@@ -118,7 +119,7 @@ class BenchCommandTest {
         assertThat(report.get("terminal_connections").asLong()).isBetween(40L, 120L);
         assertThat(report.get("requests_per_tap").asDouble()).isGreaterThan(0.5);
         assertThat(report.at("/payment_bytes/p50").asLong())
-                .isBetween(300L, report.at("/payment_bytes/max").asLong());
+                .isBetween(250L, report.at("/payment_bytes/max").asLong());
         assertThat(report.at("/settlement_lag_ms/p50").asLong()).isPositive();
         assertThat(report.get("reversals").asLong()).isPositive();
         assertThat(report.at("/counters/refused_reversals").asLong()).isZero();

@@ -38,7 +38,7 @@ class RollingUpgradeTest {
     private static final String WORKLOAD = """
             {
               "traffic": {
-                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0,
+                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0, "merkle_proofs": true,
                 "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
                 "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
               },

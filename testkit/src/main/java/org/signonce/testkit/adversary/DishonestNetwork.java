@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
@@ -29,7 +30,7 @@ import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.testkit.workload.OperatorSpec;
 
-/** The network of a real guarantor node, with the answers to vote requests altered. */
+/** The network of a real guarantor node, with the answers to vote requests altered. Only a slow one gives statements. */
 public final class DishonestNetwork implements Network {
     /** Frees the request's memory long after its caller has given up. */
     private static final Duration SILENCE = Duration.ofSeconds(10);
@@ -59,6 +60,10 @@ public final class DishonestNetwork implements Network {
     @SuppressWarnings("unchecked") // Both vote methods have the same response type.
     public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
         delegate.register(method, (caller, request, responder) -> {
+            if (method.id() == GuarantorMethods.REQUEST_STATEMENTS.id() && behavior != OperatorSpec.Behavior.SLOW) {
+                withholdAnswer(responder);
+                return;
+            }
             VoteRequest voteRequest = request instanceof MarkRequest markRequest
                     ? markRequest.voteRequest()
                     : request instanceof VoteRequest plainRequest ? plainRequest : null;

@@ -45,6 +45,7 @@ final class LoadThread {
     private final SplittableRandom arrivalRandom;
     private final TerminalPool terminals;
     private final ShopperModel shoppers;
+    private final IncomingFunds incoming;
     private final TapDriver driver;
     private final Duration tickInterval;
     private boolean hasArrivals = true;
@@ -70,11 +71,12 @@ final class LoadThread {
                 random.split());
         HistoryWriter history = context.createHistoryWriter("thread-" + assignment.threadId());
         this.rateShare = assignment.rateShare();
+        this.incoming = new IncomingFunds(environment, context, assignment.wallets(), recorder);
         this.arrivalRandom = random.split();
         this.driver = new TapDriver(
                 environment,
                 context,
-                new TapDriver.ThreadState(assignment.wallets(), shoppers, recorder, history),
+                new TapDriver.ThreadState(assignment.wallets(), shoppers, incoming, recorder, history),
                 listener -> {
                     List<TerminalContext> sites = IntStream.range(
                                     0, context.getWorkload().sites().count())
@@ -161,7 +163,10 @@ final class LoadThread {
             recorder.getStatistics(scheduledNanos).recordAttempt();
             return;
         }
-        Purchase purchase = shoppers.drawPurchase(terminals, arrivals.drawBurstIndex());
+        IncomingFunds.ReceivedLock received = incoming.pollReceivedLock();
+        Purchase purchase = received == null
+                ? shoppers.drawPurchase(terminals, arrivals.drawBurstIndex())
+                : shoppers.drawRespend(terminals, arrivals.drawBurstIndex(), received);
         if (purchase == null) {
             unfundedCount++;
             recorder.getStatistics(scheduledNanos).recordAttempt();

@@ -1,6 +1,7 @@
 package org.signonce.testkit.load;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.protocol.Spend;
@@ -32,23 +33,25 @@ final class RefundDriver {
         return unfinishedCount;
     }
 
-    void scheduleRefund(int merchantIndex, Spend spend) {
+    /** Calls {@code onRequested} when the first request is sent. */
+    void scheduleRefund(int merchantIndex, Spend spend, Supplier<IncomingFunds.Expectation> onRequested) {
         unfinishedCount++;
         history.recordRefund(spend.encode(), /* acknowledged= */ false);
         var request = new RefundRequest(
                 context.getMerchants().issueMerchantCredential(merchantIndex), spend, REFUND_ID, spend.amount());
         environment.schedule(
                 Duration.ofMillis(context.getWorkload().traffic().refunds().delayMillis()),
-                () -> sendRefund(request, 1));
+                () -> sendRefund(request, onRequested.get(), 1));
     }
 
-    private void sendRefund(RefundRequest request, int attemptCount) {
+    private void sendRefund(RefundRequest request, IncomingFunds.Expectation expectation, int attemptCount) {
         host.refund(request, CALL_TIMEOUT, outcome -> {
             if (outcome.isRetryable() && attemptCount < MAX_ATTEMPTS) {
-                environment.schedule(RETRY_DELAY, () -> sendRefund(request, attemptCount + 1));
+                environment.schedule(RETRY_DELAY, () -> sendRefund(request, expectation, attemptCount + 1));
                 return;
             }
             unfinishedCount--;
+            expectation.recordAnswer(outcome.refusal() == null);
             if (outcome.refusal() == null) {
                 history.recordRefund(request.spend().encode(), /* acknowledged= */ true);
             }

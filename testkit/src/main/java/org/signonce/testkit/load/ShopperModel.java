@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.testkit.terminal.TerminalPool;
 import org.signonce.testkit.workload.SkewedSampler;
 import org.signonce.testkit.workload.TrafficSpec;
@@ -12,8 +13,14 @@ import org.signonce.testkit.workload.TrafficSpec;
 final class ShopperModel {
     private static final int MAX_WALLET_DRAWS = 64;
 
-    /** One payment that a shopper intends. */
-    record Purchase(int walletRank, int terminalIndex, int amount, int inputCount, int retryCount) {}
+    /** One payment that a shopper intends. It spends all of {@code receivedLock}, if there is one. */
+    record Purchase(
+            int walletRank,
+            int terminalIndex,
+            long amount,
+            int inputCount,
+            int retryCount,
+            @Nullable ProvenLock receivedLock) {}
 
     private final TrafficSpec traffic;
     private final WalletPool wallets;
@@ -57,7 +64,17 @@ final class ShopperModel {
             startTopUp(rank);
         }
         return new Purchase(
-                rank, terminals.drawTerminalIndex(burstIndex, random), amount, traffic.drawInputCount(random), 0);
+                rank, terminals.drawTerminalIndex(burstIndex, random), amount, traffic.drawInputCount(random), 0, null);
+    }
+
+    Purchase drawRespend(TerminalPool terminals, int burstIndex, IncomingFunds.ReceivedLock received) {
+        return new Purchase(
+                received.walletRank(),
+                terminals.drawTerminalIndex(burstIndex, random),
+                received.lock().lock().amount(),
+                1,
+                0,
+                received.lock());
     }
 
     /** Returns the shopper's next attempt after a failed tap, or null if the shopper gives up. */
@@ -71,7 +88,12 @@ final class ShopperModel {
                 ? terminals.findOtherTerminalIndex(failed.terminalIndex())
                 : failed.terminalIndex();
         return new Purchase(
-                failed.walletRank(), terminalIndex, failed.amount(), failed.inputCount(), failed.retryCount() + 1);
+                failed.walletRank(),
+                terminalIndex,
+                failed.amount(),
+                failed.inputCount(),
+                failed.retryCount() + 1,
+                null);
     }
 
     int drawUniformWalletRank() {

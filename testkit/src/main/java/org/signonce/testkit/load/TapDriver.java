@@ -1,10 +1,12 @@
 package org.signonce.testkit.load;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.history.HistoryWriter;
@@ -16,11 +18,13 @@ import org.signonce.client.terminal.TerminalHost;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
@@ -35,15 +39,18 @@ import org.signonce.testkit.workload.TrafficSpec;
 
 /** Takes purchases through one load thread's terminals and records each outcome. Runs on one event loop. */
 final class TapDriver implements TerminalListener {
-    /** Encoding every payment once more, only for its size, would slow the generator. */
-    private static final int TAPS_PER_SIZE_SAMPLE = 32;
 
     private static final long MAX_ABORT_DELAY_NANOS = 20_000_000;
     private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(1);
     private static final int MAX_TRANSFER_ATTEMPTS = 20;
 
     /** The collaborators that belong to one load thread. */
-    record ThreadState(WalletPool wallets, ShopperModel shoppers, LatencyRecorder recorder, HistoryWriter history) {}
+    record ThreadState(
+            WalletPool wallets,
+            ShopperModel shoppers,
+            IncomingFunds incoming,
+            LatencyRecorder recorder,
+            HistoryWriter history) {}
 
     private final Environment environment;
     private final NetworkDirectory directory;
@@ -54,7 +61,8 @@ final class TapDriver implements TerminalListener {
     private final TerminalHost transferHost;
     private final RefundDriver refunds;
     private final ForgeryDriver forgeries;
-    private final Map<String, Long> paymentSizeCounts = new HashMap<>();
+    private final Int2LongOpenHashMap paymentSizeCounts = new Int2LongOpenHashMap();
+    private final ByteWriter sizeWriter = new ByteWriter();
     private int openAttemptCount;
     private long measuredTapCount;
     private long measuredRequestCount;
@@ -79,14 +87,18 @@ final class TapDriver implements TerminalListener {
         return terminals;
     }
 
-    /** Returns the attempts and refunds without a final outcome plus the reversals without a receipt. */
+    /** Returns the unfinished attempts, refunds and reversals, plus the wallets that expect money. */
     int countUnfinished() {
-        return openAttemptCount + terminals.countPendingReversals() + refunds.countUnfinished();
+        return openAttemptCount
+                + terminals.countPendingReversals()
+                + refunds.countUnfinished()
+                + state.incoming().countUnfinished();
     }
 
     /** Returns a new map with the counts of the measured interval. */
     Map<String, Long> getCounters() {
-        Map<String, Long> counts = new HashMap<>(paymentSizeCounts);
+        Map<String, Long> counts = new HashMap<>();
+        paymentSizeCounts.forEach((size, count) -> counts.put(ReportBuilder.PAYMENT_BYTES_PREFIX + size, count));
         counts.put(ReportBuilder.TAP_COUNTER, measuredTapCount);
         counts.put(ReportBuilder.REQUEST_COUNTER, measuredRequestCount);
         return counts;
@@ -96,7 +108,7 @@ final class TapDriver implements TerminalListener {
     void startPurchase(Purchase purchase, long scheduledNanos, Duration timeout) {
         openAttemptCount++;
         boolean isInInterval = state.recorder().isMeasured(scheduledNanos);
-        boolean samplesSize = isInInterval && measuredTapCount++ % TAPS_PER_SIZE_SAMPLE == 0;
+        measuredTapCount += isInInterval ? 1 : 0;
         if (purchase.retryCount() == 0 && state.shoppers().drawBoolean(traffic.walletToWalletRatio())) {
             startTransfer(purchase, scheduledNanos, timeout);
             return;
@@ -109,8 +121,9 @@ final class TapDriver implements TerminalListener {
         }
         Function<Invoice, Payment> wallet = invoice -> {
             Payment payment = signPayment(purchase, new Payee.Account(invoice.merchant()), invoice.paymentId());
-            if (samplesSize) {
-                paymentSizeCounts.merge(ReportBuilder.PAYMENT_BYTES_PREFIX + payment.encode().length, 1L, Long::sum);
+            if (isInInterval) {
+                payment.writeTo(sizeWriter.reset());
+                paymentSizeCounts.addTo(sizeWriter.size(), 1);
             }
             return payment;
         };
@@ -201,9 +214,15 @@ final class TapDriver implements TerminalListener {
         } else if (outcome == TapOutcome.REFUSED) {
             recordTerminalRefusal(purchase);
         }
+        if (result.reversing()) {
+            state.incoming().expectReturn(purchase.walletRank(), payment);
+        }
         if (result.isAccepted()
                 && state.shoppers().drawBoolean(traffic.refunds().ratio())) {
-            refunds.scheduleRefund(terminals.getMerchantIndex(purchase.terminalIndex()), payment.spend());
+            refunds.scheduleRefund(
+                    terminals.getMerchantIndex(purchase.terminalIndex()),
+                    payment.spend(),
+                    () -> state.incoming().expectReturn(purchase.walletRank(), payment));
         }
         if (state.shoppers().drawBoolean(traffic.statusQueryRatio())) {
             terminals
@@ -234,21 +253,26 @@ final class TapDriver implements TerminalListener {
     }
 
     private void startTransfer(Purchase purchase, long scheduledNanos, Duration timeout) {
-        var payee =
-                new Payee.NewLock(state.wallets().getLockTerms(state.shoppers().drawUniformWalletRank()));
+        int recipientRank = state.shoppers().drawUniformWalletRank();
+        var payee = new Payee.NewLock(state.wallets().getLockTerms(recipientRank));
         Payment payment = signPayment(purchase, payee, PaymentId.createRandom(0, environment.getRandom()));
         counters.increment("wallet_to_wallet_transfers");
+        IncomingFunds.Expectation expectation = state.incoming()
+                .expectTransfer(
+                        recipientRank, Objects.requireNonNull(payment.spend().getPayeeLock()));
         state.recorder().getStatistics(scheduledNanos).recordAttempt();
         transferHost.submitTransfer(payment, timeout, outcome -> {
             recordResult(scheduledNanos, outcome.isAccepted(), outcome.refusal());
-            continueTransfer(payment, outcome, 1);
+            continueTransfer(payment, expectation, outcome, 1);
         });
     }
 
     /** A transfer to a new lock is irreversible, so its wallet resends the same bytes until one attempt is accepted. */
-    private void continueTransfer(Payment payment, PaymentOutcome outcome, int attemptCount) {
+    private void continueTransfer(
+            Payment payment, IncomingFunds.Expectation expectation, PaymentOutcome outcome, int attemptCount) {
         if (outcome.isAccepted() || attemptCount == MAX_TRANSFER_ATTEMPTS) {
             openAttemptCount--;
+            expectation.recordAnswer(outcome.isAccepted());
             recordTap(payment, outcome.isAccepted() ? TapOutcome.ACCEPTED : TapOutcome.PENDING);
             return;
         }
@@ -257,10 +281,14 @@ final class TapDriver implements TerminalListener {
                 () -> transferHost.submitTransfer(
                         payment,
                         Duration.ofMillis(traffic.tapTimeoutMillis()),
-                        nextOutcome -> continueTransfer(payment, nextOutcome, attemptCount + 1)));
+                        nextOutcome -> continueTransfer(payment, expectation, nextOutcome, attemptCount + 1)));
     }
 
     private Payment signPayment(Purchase purchase, Payee payee, PaymentId paymentId) {
+        ProvenLock receivedLock = purchase.receivedLock();
+        if (receivedLock != null) {
+            return state.wallets().signWholeLock(purchase.walletRank(), receivedLock, payee, paymentId);
+        }
         return state.wallets()
                 .signPayment(purchase.walletRank(), purchase.amount(), purchase.inputCount(), payee, paymentId);
     }

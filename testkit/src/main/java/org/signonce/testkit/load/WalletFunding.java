@@ -6,8 +6,12 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.testkit.ledger.FundedLocks;
 import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.TrafficSpec;
@@ -87,13 +91,30 @@ final class WalletFunding {
             throws InterruptedException {
         long fallbackTimeMillis = context.getLedger().fetchTimeMillis() + traffic.lockLifetimeMillis();
         int locksPerWallet = traffic.inputsPerSpend().max();
-        return context.getFunder().fundLocks(Math.multiplyExact(walletCount, locksPerWallet), lockIndex -> {
-            int walletIndex = walletIndexes.applyAsInt(lockIndex / locksPerWallet);
-            var terms = new LockTerms(
-                    keys.getPublicKey(walletIndex),
-                    committeeIds.applyAsInt(lockIndex / locksPerWallet),
-                    fallbackTimeMillis);
-            return new LockOrder(terms, traffic.lockAmount());
-        });
+        FundedLocks locks = context.getFunder()
+                .fundLocks(Math.multiplyExact(walletCount, locksPerWallet), lockIndex -> {
+                    int walletIndex = walletIndexes.applyAsInt(lockIndex / locksPerWallet);
+                    var terms = new LockTerms(
+                            keys.getPublicKey(walletIndex),
+                            committeeIds.applyAsInt(lockIndex / locksPerWallet),
+                            fallbackTimeMillis);
+                    return new LockOrder(terms, traffic.lockAmount());
+                });
+        List<SignedOperation> collections = IntStream.range(0, walletCount)
+                .parallel()
+                .filter(position -> traffic.isRespending(keys.getKeyHash(walletIndexes.applyAsInt(position))))
+                .mapToObj(position -> context.getLedger()
+                        .signOperation(
+                                new Operation.CollectReturns(
+                                        committeeIds.applyAsInt(position), locks.getLockId(position * locksPerWallet)),
+                                keys.deriveSigningKey(walletIndexes.applyAsInt(position))))
+                .toList();
+        for (Decision decision : context.getLedger().submitOperations(collections)) {
+            if (decision.outcome().isRefusal()) {
+                throw new IllegalStateException("the ledger opened no return balance: "
+                        + decision.outcome().getExternalName());
+            }
+        }
+        return locks;
     }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.Payee;
@@ -15,6 +16,7 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.testkit.ledger.FundedLocks;
 import org.signonce.testkit.workload.TrafficSpec;
 
@@ -72,6 +74,17 @@ final class WalletPool {
                 .terms();
     }
 
+    List<Hash> listLockIds(int rank) {
+        LockSet lockSet = getLockSet(rank);
+        return IntStream.range(0, locksPerWallet)
+                .mapToObj(slot -> lockSet.locks().getLockId(lockSet.firstIndex() + slot))
+                .toList();
+    }
+
+    SigningKey deriveSigningKey(int rank) {
+        return keys.deriveSigningKey(walletIndexes[rank]);
+    }
+
     /** Switches the wallet to new locks. What remains of the old ones is never spent. */
     void replaceLocks(int rank, LockSet locks) {
         topUps.put(rank, locks);
@@ -95,9 +108,24 @@ final class WalletPool {
             locks[position] = lockSet.locks().createProvenLock(lockIndex);
             nextOffsets[rank * locksPerWallet + slot] += part;
         }
-        LockTerms terms = locks[0].lock().terms();
-        var spend = new Spend(networkId, terms.owner(), terms.committeeId(), List.of(inputs), payee, paymentId);
-        return new Payment(new SignedSpend(spend, keys.signDigest(walletIndexes[rank], spend.id())), List.of(locks));
+        return signInputs(rank, List.of(inputs), List.of(locks), payee, paymentId);
+    }
+
+    /** Signs a spend of all coins of {@code lock}, which the wallet has received. */
+    Payment signWholeLock(int rank, ProvenLock lock, Payee payee, PaymentId paymentId) {
+        return signInputs(
+                rank,
+                List.of(new Input(
+                        lock.lock().computeId(networkId), 0, lock.lock().amount())),
+                List.of(lock),
+                payee,
+                paymentId);
+    }
+
+    private Payment signInputs(int rank, List<Input> inputs, List<ProvenLock> locks, Payee payee, PaymentId paymentId) {
+        LockTerms terms = locks.getFirst().lock().terms();
+        var spend = new Spend(networkId, terms.owner(), terms.committeeId(), inputs, payee, paymentId);
+        return new Payment(new SignedSpend(spend, keys.signDigest(walletIndexes[rank], spend.id())), locks);
     }
 
     /** Returns a payment from the wallet's next coins whose signature is the owner's, but of another message. */

@@ -28,7 +28,6 @@ public final class ReportBuilder {
 
     public static final String TIME_TO_RELEASE_PREFIX = "time_to_release_ms.";
 
-    public static final String RESPEND_COUNTER = "respends";
     public static final String CLOSED_LOCK_COUNTER = "max_closed_locks";
 
     /** Each is followed by a role. */
@@ -98,10 +97,10 @@ public final class ReportBuilder {
                 Math.round(1_000.0 * counters.getValue(REQUEST_COUNTER) / Math.max(1, counters.getValue(TAP_COUNTER)))
                         / 1_000.0,
                 summarizePaymentBytes(),
-                counters.getValue(RESPEND_COUNTER),
+                counters.getValue("history.respends"),
                 summarizeMillis(readHistogram(TIME_TO_SPENDABLE_PREFIX)),
                 summarizeMillis(check.settlementLagCounts()),
-                check.counts().getOrDefault("released_ranges", 0L),
+                counters.getValue("history.released_ranges"),
                 summarizeMillis(readHistogram(TIME_TO_RELEASE_PREFIX)),
                 counters.getValue(CLOSED_LOCK_COUNTER),
                 computeHeapGrowthRatios(),

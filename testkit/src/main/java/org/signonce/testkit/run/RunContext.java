@@ -60,7 +60,10 @@ public final class RunContext implements AutoCloseable {
                 createEnvironment("ledger-client"),
                 directory,
                 cluster.getDeployment().readIssuerKey());
-        this.funder = new BulkLockFunder(ledger, cluster.getDeployment().readIssuerKey());
+        this.funder = new BulkLockFunder(
+                ledger,
+                cluster.getDeployment().readIssuerKey(),
+                workload.traffic().merkleProofs());
         this.merchants = new Merchants(
                 directory.parameters().networkId(),
                 cluster.getDeployment().readTokenSecret(),

@@ -19,9 +19,11 @@ public record TrafficSpec(
         List<Double> inputCountWeights,
         long lockAmount,
         long lockLifetimeMillis,
+        boolean merkleProofs,
         int tapTimeoutMillis,
         double topUpRatio,
         double walletToWalletRatio,
+        double respendRatio,
         double duplicateRatio,
         double abortRatio,
         Retries retries,
@@ -48,9 +50,11 @@ public record TrafficSpec(
             /* inputCountWeights= */ List.of(),
             /* lockAmount= */ 2_000_000_000L,
             /* lockLifetimeMillis= */ 30 * 86_400_000L,
+            /* merkleProofs= */ false,
             /* tapTimeoutMillis= */ 2_000,
             /* topUpRatio= */ 0,
             /* walletToWalletRatio= */ 0,
+            /* respendRatio= */ 0,
             /* duplicateRatio= */ 0,
             /* abortRatio= */ 0,
             new Retries(0, 0.5, 2, 500),
@@ -143,6 +147,7 @@ public record TrafficSpec(
         requireRange("tap_timeout_millis", tapTimeoutMillis, 1, 60_000);
         requireRatio("top_up_ratio", topUpRatio);
         requireRatio("wallet_to_wallet_ratio", walletToWalletRatio);
+        requireRatio("respend_ratio", respendRatio);
         requireRatio("duplicate_ratio", duplicateRatio);
         requireRatio("abort_ratio", abortRatio);
         requireRatio("status_query_ratio", statusQueryRatio);
@@ -163,6 +168,12 @@ public record TrafficSpec(
                             .formatted(expectedSize, weights));
         }
         weights.forEach(weight -> requireRange("input_count_weights", weight, 0, 1e9));
+    }
+
+    /** Returns whether the wallet with this 32-bit key hash pays with the money that it receives. */
+    public boolean isRespending(long keyHash) {
+        // The high bits select the shard and the partition.
+        return keyHash % 10_000 < Math.round(respendRatio * 10_000);
     }
 
     /** Draws the number of inputs of a spend. */

@@ -1,0 +1,14 @@
+package org.signonce.testkit.ledger;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.signonce.protocol.LockProof;
+
+/** The proofs of {@link FundedLocks}, in a compact form. */
+interface ProofStore {
+    record PartitionBatch(int partition, long height) {}
+
+    /** Fetches the proofs of the locks at {@code lockIndexes}, which the confirmed {@code batch} has created. */
+    void fetchProofs(PartitionBatch batch, IntList lockIndexes, FundedLocks locks) throws InterruptedException;
+
+    LockProof createProof(int lockIndex);
+}
