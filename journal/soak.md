@@ -70,3 +70,9 @@ gateways, whose payment ID table was not yet full, 1.11 for the ledger, and 4.4 
 
 A second one, of 720 s at 8,000/s without faults, shared 8 cores with other clusters. Success was at least 0.9997 during the first samples. From second 410 on it was
 overloaded, probably by those clusters, so its success of 0.71 and its ratios of up to 1.75 include a backlog of reversals. It had no violation.
+
+## The whole workload
+
+On an idle 32-core VM, `soak.json` ran for 1,130 measured seconds at 12,200/s, through 39 faults. Then the VM's 23 GB of free disk were full, and nodes halted.
+The ledger nodes held 12 GB and the guarantors 7.5 GB. The mean success of those 113 intervals of 10 s was 0.99978. All were 1.0 except the two around a gateway's kill and restart, 0.975 and 0.9998.
+There is no final heap sample and no history check, so the heap ratios and the absence of violations are not shown. Give the run at least 30 GB.
