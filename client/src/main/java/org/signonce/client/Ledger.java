@@ -1,5 +1,7 @@
 package org.signonce.client;
 
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -120,6 +122,14 @@ public final class Ledger implements AutoCloseable {
 
     public AccountDetails getAccountDetails(PublicKey account) {
         return call(callback -> client.getAccountDetails(account, callback));
+    }
+
+    /** Returns the sum of all refunds, reversals and releases that have reached the return balances of {@code owner}. */
+    public long getReturnedTotal(PublicKey owner) {
+        return this.<Registry>call(callback -> client.getRegistry(0, callback)).committees().stream()
+                .map(committee -> new FundsQuery(committee.id(), owner, List.of(), 0, 0))
+                .mapToLong(query -> this.<Funds>call(callback -> client.watchFunds(query, callback)).returnedTotal())
+                .sum();
     }
 
     /** Returns whether {@code owner} has an account balance or a live lock. */

@@ -127,6 +127,11 @@ public final class ClusterExtension
         return resource;
     }
 
+    /** Returns the account's balance, plus everything that has returned to a wallet with that key. */
+    public long sumReceivedFunds(PublicKey key) {
+        return ledger.getAccount(key).balance() + ledger.getReturnedTotal(key);
+    }
+
     public void issueFunds(PublicKey account, long amount) {
         ledger.apply(new Operation.Issue(account, amount), getDeployment().readIssuerKey());
     }

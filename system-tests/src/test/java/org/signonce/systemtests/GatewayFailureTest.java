@@ -80,6 +80,6 @@ class GatewayFailureTest {
     private static void awaitBalance(PublicKey account, long expected) throws Exception {
         waitUntil(
                 "the balance of " + account + " is " + expected,
-                () -> CLUSTER.getLedger().getAccount(account).balance() == expected);
+                () -> CLUSTER.sumReceivedFunds(account) == expected);
     }
 }

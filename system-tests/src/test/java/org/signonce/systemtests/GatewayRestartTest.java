@@ -103,7 +103,7 @@ class GatewayRestartTest {
 
         waitUntil(
                 "the money has returned",
-                () -> CLUSTER.getLedger().getAccount(wallet.getPublicKey()).balance() == PRICE);
+                () -> CLUSTER.sumReceivedFunds(wallet.getPublicKey()) == PRICE);
     }
 
     /** It runs last, because a conviction is permanent. */

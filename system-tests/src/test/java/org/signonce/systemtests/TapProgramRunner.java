@@ -95,9 +95,9 @@ final class TapProgramRunner implements AutoCloseable {
                 .getPublicKey();
         try (Ledger ledger = Ledger.connect(deployment.readNetworkDirectory(), deployment.readIssuerKey())) {
             waitUntil(
-                    "the merchant holds %d and the shopper's account %d".formatted(paidAmount, returnedAmount),
+                    "the merchant holds %d and the shopper has %d back".formatted(paidAmount, returnedAmount),
                     () -> ledger.getAccount(merchant).balance() == paidAmount
-                            && ledger.getAccount(owner).balance() == returnedAmount);
+                            && ledger.getAccount(owner).balance() + ledger.getReturnedTotal(owner) == returnedAmount);
         }
     }
 
