@@ -1,7 +1,5 @@
 package org.signonce.client;
 
-import org.signonce.protocol.api.ledger.Funds;
-import org.signonce.protocol.api.ledger.FundsQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +17,8 @@ import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
@@ -128,7 +128,8 @@ public final class Ledger implements AutoCloseable {
     public long getReturnedTotal(PublicKey owner) {
         return this.<Registry>call(callback -> client.getRegistry(0, callback)).committees().stream()
                 .map(committee -> new FundsQuery(committee.id(), owner, List.of(), 0, 0))
-                .mapToLong(query -> this.<Funds>call(callback -> client.watchFunds(query, callback)).returnedTotal())
+                .mapToLong(query -> this.<Funds>call(callback -> client.watchFunds(query, callback))
+                        .returnedTotal())
                 .sum();
     }
 

@@ -78,8 +78,6 @@ class GatewayFailureTest {
     }
 
     private static void awaitBalance(PublicKey account, long expected) throws Exception {
-        waitUntil(
-                "the balance of " + account + " is " + expected,
-                () -> CLUSTER.sumReceivedFunds(account) == expected);
+        waitUntil("the balance of " + account + " is " + expected, () -> CLUSTER.sumReceivedFunds(account) == expected);
     }
 }

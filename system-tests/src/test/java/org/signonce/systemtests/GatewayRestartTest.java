@@ -101,9 +101,7 @@ class GatewayRestartTest {
         }
         cluster.startAll(_ -> {});
 
-        waitUntil(
-                "the money has returned",
-                () -> CLUSTER.sumReceivedFunds(wallet.getPublicKey()) == PRICE);
+        waitUntil("the money has returned", () -> CLUSTER.sumReceivedFunds(wallet.getPublicKey()) == PRICE);
     }
 
     /** It runs last, because a conviction is permanent. */

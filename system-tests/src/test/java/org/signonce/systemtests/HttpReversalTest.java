@@ -187,8 +187,7 @@ class HttpReversalTest {
         assertThat(callGateway(
                         GatewayMethods.GET_PAYMENT_STATUS, new StatusRequest(merchant.credential, payment.spend())))
                 .isEqualTo(new SettlementOutcome(SettlementOutcome.State.REFUND_DUE, null, 300, 0, 300));
-        assertThat(CLUSTER.sumReceivedFunds(wallet.getPublicKey()))
-                .isZero();
+        assertThat(CLUSTER.sumReceivedFunds(wallet.getPublicKey())).isZero();
 
         CLUSTER.issueFunds(merchant.key.getPublicKey(), 300);
         waitForBalance(wallet.getPublicKey(), 300);
@@ -360,8 +359,6 @@ class HttpReversalTest {
     }
 
     private static void waitForBalance(PublicKey account, long expected) throws Exception {
-        waitUntil(
-                "the balance is " + expected,
-                () -> CLUSTER.sumReceivedFunds(account) == expected);
+        waitUntil("the balance is " + expected, () -> CLUSTER.sumReceivedFunds(account) == expected);
     }
 }

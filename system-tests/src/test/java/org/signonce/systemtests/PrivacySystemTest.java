@@ -150,7 +150,8 @@ class PrivacySystemTest {
                         LedgerMethods.GET_LOCK,
                         spend.inputs().getFirst().lockId())
                 .getOrThrow();
-        assertThat(lock.getProvenLock()).isEqualTo(payment.locks().getFirst());
+        assertThat(lock.lock()).isEqualTo(payment.locks().getFirst().lock());
+        assertThat(lock.proof()).isNotNull();
         assertThat(lock.spentAmount()).isZero();
         assertThat(lock.spentRanges()).isEqualTo(IntervalSet.EMPTY);
     }
