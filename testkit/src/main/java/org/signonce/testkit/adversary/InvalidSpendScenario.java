@@ -20,6 +20,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerkleTree;
@@ -115,13 +116,20 @@ final class InvalidSpendScenario extends PeriodicScenario {
             }
         }
 
-        /** Returns a lock that no batch created, with a correct path to a header that the ledger did not sign. */
-        private ProvenLock forgeLock(ProvenLock genuine) {
+        /** Returns a lock that no batch created, with another lock's signature or a path to a header that the ledger did not sign. */
+        private ProvenLock forgeLock(ProvenLock genuine) throws InterruptedException {
             NetworkId networkId = attacker.getParameters().networkId();
             Lock lock =
                     new Lock(genuine.lock().terms(), genuine.lock().amount(), Hash.createRandom(attacker.getRandom()));
+            if (attacker.getRandom().nextBoolean()) {
+                return new ProvenLock(lock, genuine.proof());
+            }
             MerkleTree tree = MerkleTree.build(networkId, List.of(lock.computeId(networkId)));
-            SignedHeader signed = ((LockProof.BatchInclusion) genuine.proof()).header();
+            SealedBatch batch = attacker.getContext()
+                    .getLedger()
+                    .runCall((client, callback) ->
+                            client.getBatch(0, genuine.proof().getCreationHeight(), callback));
+            SignedHeader signed = batch.header();
             BatchHeader header = signed.header();
             var forged = new BatchHeader(
                     header.height(), header.timeMillis(), header.previousHash(), tree.getRoot(), header.contentRoot());
