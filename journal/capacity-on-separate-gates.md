@@ -63,3 +63,8 @@ per batch instead of a quarter changed nothing.
 | `gateway-restart`, 30,000/s | The kill fails 5% of one second's taps. The worst window, 0.50, comes with the restart | The gateways take 9 cores instead of 4: the new one warms up and does the terminals' handshakes, in a train burst. A second dip came with up to 2.1 stolen cores |
 | `forgeries`, 40,000/s | 34% | The host withheld 2 to 4 cores, so the run is not conclusive. Each forgery sent to the guarantors is seven requests of its own. It was not profiled |
 | `peak`, 120,000/s, shortened | 80%; 109,500/s accepted | The bursts fill the machine, at 205 µs per transfer. This was before the larger young generation |
+
+## Against the earlier commit
+
+`138b19c3` and `f2ef3627` ran `gates.json` at 20,000/s alternately, three times each, on a VM without AVX-512 IFMA. All six accepted every tap.
+CPU per transfer was 578, 580 and 523 µs before, and 541, 522 and 539 after, so the ranges overlap. The p99 rose from 79 to 84 ms to 89 to 90 ms.

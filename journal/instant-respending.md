@@ -83,3 +83,8 @@ Two models that did not write the design reviewed it on paper. The first review 
 | The rest of a voided spend that was partly released goes to the account; so does a return before `CollectReturns` | Left so. Both only wait |
 | A node of 0.2.0 cannot read a signed proof, and a gateway that inherits one halts | Not fixed; the upgrade order excludes it. Storing reversals without proofs would cost a ledger query for every failed tap |
 | A restored wallet must look for returns in retired committees; a sender can choose a useless fallback time | Duties of the wallet |
+
+## At the full rate
+
+One run of `respend.json` on an idle 32-core VM had no violation, 24,485 respends, a p99 of 503 ms until money was spendable, and taps of at most 270 B.
+Its success of 0.9956 misses 0.999. The failures fell into three seconds, and were not diagnosed.

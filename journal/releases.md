@@ -106,3 +106,7 @@ which `ReversalBacklogTest` caught. A probe of an uncontested lane now reports a
 A first run of the split-votes workload, 20 s at 100 taps/s on eight shared cores, released 2,062 ranges with a median of 1.5 s. Its p99 was 13.6 s, against a target of 5 s.
 The run killed a node of one of the five operators that answered. The cause was not isolated. A failover that outlasts the 3 s of retries leaves a completion to the contested
 lane, which probes once a second and waits 2 s for silent operators each time.
+
+## At the full rate
+
+One run of `split-votes.json` on an idle 32-core VM had no violation, a success of 1.0, 16,316 released ranges and a p99 of 2,640 ms to the release.
