@@ -68,3 +68,6 @@ per batch instead of a quarter changed nothing.
 
 `138b19c3` and `f2ef3627` ran `gates.json` at 20,000/s alternately, three times each, on a VM without AVX-512 IFMA. All six accepted every tap.
 CPU per transfer was 578, 580 and 523 µs before, and 541, 522 and 539 after, so the ranges overlap. The p99 rose from 79 to 84 ms to 89 to 90 ms.
+
+With small taps and the rewritten payment index, the whole workload at 45,000/s took 365 µs per transfer and had a p99 of 97 ms. Its success was 0.997,
+from one dip of 3 s that began with a rise in disk wait.

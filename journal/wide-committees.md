@@ -114,3 +114,7 @@ The load generator decides with the SDK's `CommitteeSelector`, but funds its new
 
 Released clients reject unknown keys in `network.json`, so the sites are a gateway setting. A gateway that reaches no other site refuses. Accepting
 with two local copies would lose accepted payments in a second failure, and a third of the operators is no quorum anyway.
+
+## Twelve operators down
+
+One run of `committees/twelve-down.json` on an idle 32-core VM, at 2,000/s, accepted every tap with a p99 of 80 ms and no violation.
