@@ -44,6 +44,13 @@
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
     </dependency>
+    <dependency>
+      <groupId>org.signonce</groupId>
+      <artifactId>signonce-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <profiles>
     <!-- Coverage-guided fuzzing; see simulator/run. -->
