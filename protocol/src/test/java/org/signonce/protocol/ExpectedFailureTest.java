@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class ExpectedFailureTest {
     @Test
     void acceptsFailingAssertion() {
-        assertThatCode(() -> expectFailure("sum", () -> assertThat(1 + 1).isEqualTo(3))).doesNotThrowAnyException();
+        assertThatCode(() -> expectFailure("sum", () -> assertThat(1 + 1).isEqualTo(3)))
+                .doesNotThrowAnyException();
     }
 
     @Test
