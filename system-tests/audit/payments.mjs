@@ -272,7 +272,7 @@ async function runAudit(loadSeconds, copiedWalletCount) {
     repeatUntilEnd(2000, async () => {
       const [wallet, { publicKey: recipient }, amount] = [drawElement(honestWallets), drawElement(honestWallets), 1 + drawInteger(900)];
       const isUnsigned = (error) => error.code === "no_committee" || error.retryable;
-      const outcome = await wallet.send(recipient, BigInt(amount)).catch((error) => (isUnsigned(error) ? { kind: "refused" } : Promise.reject(error)));
+      const outcome = await wallet.send(recipient, BigInt(amount), { requestId: crypto.randomUUID() }).catch((error) => (isUnsigned(error) ? { kind: "refused" } : Promise.reject(error)));
       recordEvent("wallet_transfer", { owner: wallet.publicKey, recipient, amount, answer: outcome.kind });
     }),
     repeatUntilEnd(300, () => withdrawBalance(withdrawingMerchant)),

@@ -182,7 +182,7 @@ export async function runIdleCommitteeCase() {
   const recipients = wallets.map(() => generateKey().publicKey);
   await Promise.all(
     wallets.map((wallet, index) =>
-      wallet.send ? wallet.send(recipients[index], 5n) : cluster.runCommand("wallet", "send", "-w", wallet.directory, "--to", recipients[index], "--amount", 5),
+      wallet.send ? wallet.send(recipients[index], 5n, { requestId: crypto.randomUUID() }) : cluster.runCommand("wallet", "send", "-w", wallet.directory, "--to", recipients[index], "--amount", 5),
     ),
   );
   await cluster.awaitBatches(3);

@@ -56,7 +56,7 @@ async function handleRequest(request: IncomingMessage, response: ServerResponse)
   if (method === "POST" && gatewayUrl !== undefined) {
     await forwardRequest(gatewayUrl + gatewayPath, request, response);
   } else if (method === "POST" && url === "/top-up" && headers["content-length"] === "64") {
-    const { kind } = await provider.send(await text(request), TOP_UP_AMOUNT);
+    const { kind } = await provider.send(await text(request), TOP_UP_AMOUNT, { requestId: crypto.randomUUID() });
     response.writeHead(kind === "refused" ? 503 : 204).end();
   } else if (method === "GET" && file !== undefined) {
     response.setHeader("Content-Type", `${CONTENT_TYPES[extname(url)] ?? "application/json"}; charset=utf-8`);

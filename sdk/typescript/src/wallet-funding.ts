@@ -21,7 +21,7 @@ export class LockFunder {
   /** `listOtherChanges` returns changes that are stored together with the signed funding. */
   async fundLock(amount: bigint, options: RequestOptions, listOtherChanges = (): Change[] => []): Promise<Hex> {
     encode(amountCodec, amount);
-    const explicitKey = createRequestKey(options);
+    const explicitKey = options.requestId === undefined ? undefined : createRequestKey(options.requestId);
     const requestKey = explicitKey ?? `amount=${amount}`;
     const { context } = this;
     const { state } = context;

@@ -12,8 +12,10 @@ export type RequestOptions = {
   requestId?: string;
 };
 
-export function createRequestKey({ requestId }: RequestOptions): string | undefined {
-  if (requestId === undefined) return undefined;
+export function createRequestKey(requestId: string | undefined): string {
+  if (typeof requestId !== "string") {
+    throw new TypeError(`the option requestId must be a string, such as an order number, got type=${typeof requestId}`);
+  }
   if (!(requestId.length > 0 && requestId.length <= MAX_REQUEST_ID_LENGTH)) {
     throw new RangeError(`requestId must be a string of 1 to ${MAX_REQUEST_ID_LENGTH} characters, got "${requestId}"`);
   }

@@ -30,17 +30,16 @@ export class TransferSender {
     readonly synchronize: () => Promise<unknown>,
   ) {}
 
-  async sendAmount(recipient: string, amount: bigint, options: RequestOptions): Promise<TransferOutcome> {
+  async sendAmount(recipient: string, amount: bigint, options: RequestOptions | undefined): Promise<TransferOutcome> {
     const { context } = this;
     encode(amountCodec, amount);
     const owner = validatePublicKey(recipient);
-    const requestKey = createRequestKey(options);
+    const requestKey = createRequestKey(options?.requestId);
     const select = () => this.spends.selectInputs(amount);
     const startTransfer = async () => {
       const terms = await context.chooseTerms(owner, ({ id }) => select()[0]?.provenLock.lock.terms.committeeId === id);
       return (await this.sendInputs(select, terms, requestKey)) as TransferOutcome;
     };
-    if (requestKey === undefined) return startTransfer();
     return context.queues.runInOrder(requestKey, async () => {
       const request = context.state.requests.entries.get(requestKey);
       const spend = request?.transfer;

@@ -146,9 +146,9 @@ export class Wallet {
 
   /**
    * Pays `recipient` with a new lock; with the wallet's own key this renews funds. The transfer is irreversible. After
-   * `pending`, `synchronize` sends the same bytes, and only a call with the same `requestId` may repeat it.
+   * `pending`, `synchronize` sends the same bytes, and a call with the same `requestId` returns the outcome.
    */
-  send(recipient: string, amount: bigint, options: RequestOptions = {}): Promise<TransferOutcome> {
+  send(recipient: string, amount: bigint, options: Required<RequestOptions>): Promise<TransferOutcome> {
     return this.#wakeWatcherAfter(this.#transfers.sendAmount(recipient, amount, options));
   }
 

@@ -22,13 +22,13 @@ test("nothing is signed for a key that is off the curve or has mixed order", asy
   const { wallet, transport } = await createWallet(context, 1_000n);
   transport.startGateways();
   for (const key of ["02", "03"].map((yCoordinate) => yCoordinate.padEnd(64, "0"))) {
-    await assert.rejects(wallet.send(key, 1n), EncodingError);
+    await assert.rejects(wallet.send(key, 1n, { requestId: "order-1" }), EncodingError);
     assert.throws(
       () => signOperation(wallet.network.networkId, LEDGER_KEY, { kind: "transfer", payee: key, amount: 1n }),
       EncodingError,
     );
   }
-  assert.equal((await wallet.send(CHECKSUMMED, 1_000n)).kind, "accepted");
+  assert.equal((await wallet.send(CHECKSUMMED, 1_000n, { requestId: "order-1" })).kind, "accepted");
 });
 
 test("queries and invoices take either form of a key", async (context) => {

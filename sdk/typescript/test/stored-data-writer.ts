@@ -36,7 +36,7 @@ async function runTap(amount: bigint, outcome: unknown): Promise<string> {
 const acceptedPayment = await runTap(100n, { kind: "accepted" });
 const failedPayment = await runTap(200n, { kind: "refused", code: "conflict" });
 servers.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "pending" }];
-await wallet.send(ANCHORS.ledgerKey, 400n);
+await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" });
 await Promise.all([wallet.close(), terminal.close()]);
 
 const files = readdirSync(directory, { recursive: true, encoding: "utf8" })

@@ -33,7 +33,7 @@ test("funds go only to a committee that takes locks and answers with a quorum", 
   for (const operator of transport.operators.slice(7, 10)) operator.isDown = true;
 
   await assert.rejects(wallet.fund(500n), { code: "no_committee" });
-  await assert.rejects(wallet.send(ANCHORS.ledgerKey, 500n), { code: "no_committee" });
+  await assert.rejects(wallet.send(ANCHORS.ledgerKey, 500n, { requestId: "order-1" }), { code: "no_committee" });
   assert.equal((await wallet.synchronize()).spendable, 1_000n);
   transport.retiredIds.pop();
   await wallet.fund(500n);

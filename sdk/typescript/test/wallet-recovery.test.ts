@@ -239,7 +239,7 @@ test("a pending transfer that a gateway later refuses for good returns to the se
     transport.recordAt(payment, ...[0, 1].map((index) => 7 * payment.signedSpend.spend.committeeId + index));
     return [{ kind: "pending" }];
   };
-  assert.equal((await wallet.send(NETWORK.ledgerKey, 400n)).kind, "pending");
+  assert.equal((await wallet.send(NETWORK.ledgerKey, 400n, { requestId: "order-1" })).kind, "pending");
 
   transport.handlers[SUBMIT_PAYMENTS] = (requests: [PaymentRequest]) =>
     requests[0].payment.signedSpend.spend.payee.kind === "lock"

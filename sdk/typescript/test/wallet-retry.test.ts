@@ -40,11 +40,10 @@ for (const options of [{}, { requestId: "top-up" }]) {
   });
 }
 
-test("a send without a request ID is a new transfer, also while an equal one is pending", async (context) => {
-  const { wallet, transport } = await createWallet(context, 1_000n);
-  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "pending");
-  transport.startGateways();
-
-  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "accepted");
-  assert.equal(wallet.getBalance().spendable, 200n);
+test("a send without a request ID is refused and signs nothing", async (context) => {
+  const { wallet } = await createWallet(context, 1_000n);
+  for (const options of [undefined, null, {}, "order-1", { requestId: 7 }, { requestId: ["order-1"] }]) {
+    await assert.rejects(wallet.send(ANCHORS.ledgerKey, 400n, options as never), /TypeError: the option requestId/);
+  }
+  assert.equal(wallet.getBalance().spendable, 1_000n);
 });

@@ -112,7 +112,7 @@ test("a refused funding leaves nothing pending", async (context) => {
 
 test("a pending transfer is repeated with the same bytes after a crash, until the ledger has it", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
-  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "pending");
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" })).kind, "pending");
   const listPayments = () =>
     transport.getCalls(SUBMIT_PAYMENTS).map(({ request }) => (request as PaymentRequest[])[0]?.payment);
   const earlierCount = listPayments().length;
@@ -133,7 +133,7 @@ test("a refused transfer is never sent again, also by a concurrent synchronizati
     await wallet.synchronize();
     return [{ kind: "refused", code: "lock_expired" }];
   };
-  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "refused");
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" })).kind, "refused");
   await (await openAfterCrash()).synchronize();
 
   assert.equal(transport.getCalls(SUBMIT_PAYMENTS).length, 1);
@@ -143,7 +143,7 @@ test("a refusal by a second gateway leaves a transfer pending", async (context) 
   const { wallet, transport } = await createWallet(context, 1_000n);
   const outcomes = [{ kind: "pending" }, { kind: "refused", code: "lock_expired" }];
   transport.handlers[SUBMIT_PAYMENTS] = () => outcomes.splice(0, 1);
-  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n)).kind, "pending");
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" })).kind, "pending");
 });
 
 test("a payment ID is paid once: with another amount, after pruning, and after a restart", async (context) => {

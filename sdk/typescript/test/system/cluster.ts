@@ -166,7 +166,7 @@ test("a copy of a wallet cannot spend the same range, and recovers the coins out
 
 test("a transfer becomes the recipient's lock, which stays spendable while its reclaim is queued", async (context) => {
   const [sender, recipient] = [await createWallet(context, [1_000n]), await createWallet(context, [])];
-  assert.notEqual((await sender.send(recipient.publicKey, 400n)).kind, "refused");
+  assert.notEqual((await sender.send(recipient.publicKey, 400n, { requestId: crypto.randomUUID() })).kind, "refused");
   await waitUntil(
     async () => (await sender.synchronize()).spendable === 600n && (await recipient.synchronize()).spendable === 400n,
   );
@@ -203,7 +203,7 @@ test("a watched wallet pays with merged transfers, a refund and a released tap",
   };
   for (const wallet of [sender, rider]) wallet.watch();
   for (let count = 1n; count <= 12n; count++) {
-    await sender.send(rider.publicKey, 100n);
+    await sender.send(rider.publicKey, 100n, { requestId: crypto.randomUUID() });
     await waitForFunds(100n * count, "a transfer");
   }
   const { payment, spend } = await payInvoice(rider, terminal, 1n);

@@ -105,7 +105,9 @@ async function runTaps(wallet: Wallet, terminal: Terminal): Promise<never> {
 async function runTransfers(wallet: Wallet, recipient: Hex): Promise<never> {
   for (; ; await sleep(randomInt(2_000))) {
     try {
-      const { kind, spendId } = await wallet.send(recipient, BigInt(randomInt(100, 900)));
+      const { kind, spendId } = await wallet.send(recipient, BigInt(randomInt(100, 900)), {
+        requestId: crypto.randomUUID(),
+      });
       recordEvent(kind, transfersById.get(spendId) as Spend);
       await wallet.synchronize();
     } catch (error) {

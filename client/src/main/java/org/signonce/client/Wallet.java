@@ -119,15 +119,8 @@ public final class Wallet implements AutoCloseable {
     }
 
     /**
-     * Pays another wallet. It is irreversible; if the result is not accepted yet, the wallet keeps trying, and a call with the same
-     * arguments within an hour resumes that transfer. To survive a crash during the call, pass a request ID.
-     */
-    public Transfer send(PublicKey recipient, long amount) {
-        return loop.await(() -> agent.send(recipient, amount));
-    }
-
-    /**
-     * Like {@link #send(PublicKey, long)}, and safe to repeat: all calls with one {@code requestId} pay once.
+     * Pays another wallet. It is irreversible; if the result is not accepted yet, the wallet keeps trying. All calls with one
+     * {@code requestId} pay once, so repeat the call for the outcome.
      *
      * @param requestId 1 to 64 characters that the caller chooses, such as an order number
      */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -153,7 +154,7 @@ class WalletRespendSystemTest {
     private static Wallet createToppedUpWallet(WalletConfig config, long amount) throws Exception {
         Wallet wallet = createWallet(ClusterExtension.generateKey(), config);
         wallet.synchronize();
-        provider.send(wallet.getPublicKey(), amount);
+        provider.send(wallet.getPublicKey(), amount, UUID.randomUUID().toString());
         awaitSpendable(wallet, amount);
         return wallet;
     }

@@ -17,8 +17,6 @@ final class TransferService {
     /** Bounds the transfers that the wallet has not seen on the ledger. */
     private static final int MAX_OPEN_SPENDS = 90_000;
 
-    private static final long RESUME_PERIOD_MILLIS = 3_600_000;
-
     private final WalletStore store;
     private final WalletState state;
     private final LockSchedule schedule;
@@ -45,32 +43,6 @@ final class TransferService {
         this.funds = funds;
     }
 
-    CompletableFuture<Transfer> send(Payout payout, String requestKey) {
-        return sendOnce(payout, signer.derivePaymentId(requestKey), requestKey);
-    }
-
-    /** If the last such call had no final result, and was at most an hour ago, this one resumes its transfer. */
-    CompletableFuture<Transfer> sendOrResume(PublicKey recipient, long amount) {
-        Payout payout = new Payout(recipient, amount);
-        String requestKey = "recipient=" + recipient + " amount=" + amount;
-        RequestTable.Request request = state.requests.findRequest(requestKey);
-        Spend earlier = request == null ? null : request.transfer();
-        PaymentId paymentId = earlier != null && isResumable(earlier) ? earlier.paymentId() : signer.createPaymentId();
-        CompletableFuture<Transfer> result = sendOnce(payout, paymentId, requestKey);
-        return result.handle((transfer, failure) -> {
-                    if (failure == null && !transfer.isAccepted()) {
-                        state.requests.addRequest(requestKey, new RequestTable.Request(transfer.spend(), null, false));
-                    } else if (earlier != null
-                            && (failure == null || Futures.unwrap(failure) instanceof WalletException)) {
-                        state.requests.removeRequest(requestKey);
-                    } else {
-                        return false;
-                    }
-                    return true;
-                })
-                .thenCompose(hasChanged -> hasChanged ? store.commitState().thenCompose(_ -> result) : result);
-    }
-
     /** Sends every unsigned coin of the spendable locks to {@code recipient}. */
     CompletableFuture<List<Transfer>> sendEverything(PublicKey recipient) {
         if (funds.listWholeLockInputs().isEmpty()) {
@@ -87,15 +59,8 @@ final class TransferService {
                         .toList()));
     }
 
-    private boolean isResumable(Spend spend) {
-        long sentMillis = Objects.requireNonNull(spend.getPayeeLock(), "lock of a transfer")
-                        .fallbackTimeMillis()
-                - schedule.parameters().lockLifetimeMillis();
-        return state.openSpends.containsKey(spend.paymentId())
-                || store.clock.ledgerTimeMillis() - sentMillis <= RESUME_PERIOD_MILLIS;
-    }
-
-    private CompletableFuture<Transfer> sendOnce(Payout payout, PaymentId paymentId, String requestKey) {
+    CompletableFuture<Transfer> send(Payout payout, String requestKey) {
+        PaymentId paymentId = signer.derivePaymentId(requestKey);
         PublicKey recipient = payout.recipient();
         long amount = payout.amount();
         // The second lookup finds a concurrent call with the same key.

@@ -86,14 +86,9 @@ public final class WalletAgent {
     }
 
     /**
-     * Pays another wallet with a new lock. It is irreversible, and the wallet repeats it while it is pending. After a pending
-     * result, a call with the same arguments within an hour resumes that transfer.
+     * Pays another wallet with a new lock. It is irreversible, and the wallet repeats it while it is pending. All calls with one
+     * {@code requestId} pay once.
      */
-    public CompletableFuture<Transfer> send(PublicKey recipient, long amount) {
-        return Futures.run(() -> transfers.sendOrResume(recipient, amount));
-    }
-
-    /** Like {@link #send(PublicKey, long)}. All calls with one {@code requestId} pay once. */
     public CompletableFuture<Transfer> send(PublicKey recipient, long amount, String requestId) {
         return Futures.run(() -> transfers.send(new Payout(recipient, amount), RequestTable.createKey(requestId)));
     }

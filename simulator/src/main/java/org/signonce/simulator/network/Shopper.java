@@ -3,9 +3,11 @@ package org.signonce.simulator.network;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.Futures;
@@ -85,9 +87,12 @@ final class Shopper {
 
     void sendTo(Shopper recipient) {
         long amount = testbed.random.nextLong(1, MAX_PRICE);
+        Instance instance = drawInstance();
+        RandomGenerator random = instance.environment().getRandom();
         runWalletTask(
-                drawInstance(),
-                wallet -> wallet.send(recipient.getKey(), amount),
+                instance,
+                wallet -> wallet.send(
+                        recipient.getKey(), amount, new UUID(random.nextLong(), random.nextLong()).toString()),
                 _ -> testbed.counters.increment("transfers"));
     }
 

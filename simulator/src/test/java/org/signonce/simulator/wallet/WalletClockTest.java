@@ -30,7 +30,7 @@ class WalletClockTest {
         stepWallClock(offsetDays, restarts);
         long expectedMillis = shop.simulation.getWallMillis() + Shop.LONG_LIFETIME_MILLIS;
 
-        Transfer transfer = shop.await(device.wallet.send(shop.credential.merchant(), 400));
+        Transfer transfer = shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift"));
 
         assertThat(transfer.spend().getPayeeLock().fallbackTimeMillis())
                 .isBetween(expectedMillis - 3 * NetworkScenario.BATCH_INTERVAL_MILLIS, expectedMillis);

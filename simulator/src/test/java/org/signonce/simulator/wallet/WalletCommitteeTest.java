@@ -56,7 +56,7 @@ class WalletCommitteeTest {
         Shop.Device recipient = shop.createWallet(Shop.MANUAL);
         retireCommittee(0);
 
-        shop.await(device.wallet.send(recipient.key.getPublicKey(), 400));
+        shop.await(device.wallet.send(recipient.key.getPublicKey(), 400, "gift"));
         recipient.awaitBalance(balance -> balance.spendable() == 400, Duration.ofSeconds(5));
         device.synchronizeRepeatedly(8, 600);
 
@@ -81,7 +81,7 @@ class WalletCommitteeTest {
         shop.ledger.submitOperation(new Operation.SetMinQuorumOverlap(4), shop.testbed.issuerKey);
         shop.runBatches(2);
 
-        assertThatThrownBy(() -> shop.await(device.wallet.send(shop.credential.merchant(), 400)))
+        assertThatThrownBy(() -> shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift")))
                 .extracting("code")
                 .isEqualTo(WalletException.Code.NO_COMMITTEE);
         assertThatThrownBy(() -> device.fundLocks(500)).extracting("code").isEqualTo(WalletException.Code.NO_COMMITTEE);

@@ -67,7 +67,7 @@ class WalletDelayedReturnTest {
                 .getNetwork()
                 .dropMessages(
                         message -> unreachable.contains(message.destination().organization()));
-        assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400))
+        assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400, "gift"))
                         .isAccepted())
                 .isFalse();
         List<PublicKey> operators =

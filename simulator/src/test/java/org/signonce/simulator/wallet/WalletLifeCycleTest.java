@@ -191,7 +191,7 @@ class WalletLifeCycleTest {
         Shop.Device copy = shop.restoreWallet(device.key, Shop.MANUAL);
         shop.await(copy.wallet.refresh());
         shop.simulation.getNetwork().isolate(List.of(device.machine.getEndpoint()));
-        assertThat(shop.await(device.wallet.send(device.key.getPublicKey(), 300))
+        assertThat(shop.await(device.wallet.send(device.key.getPublicKey(), 300, "gift"))
                         .isAccepted())
                 .isFalse();
         copy.payAccepted(300);
@@ -217,7 +217,7 @@ class WalletLifeCycleTest {
                         && message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
                         && shop.simulation.getWallMillis() < expiryMillis);
 
-        assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400))
+        assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400, "gift"))
                         .spend()
                         .amount())
                 .isEqualTo(400);

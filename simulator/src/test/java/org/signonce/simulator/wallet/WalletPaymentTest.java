@@ -145,7 +145,7 @@ class WalletPaymentTest {
         Shop.Device sender = shop.createWallet(WalletConfig.DEFAULT).fundLocks(1_000);
         Shop.Device recipient = shop.createWallet(Shop.MANUAL);
         shop.isolate("operator-0", "operator-1", "operator-2");
-        Transfer transfer = shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400));
+        Transfer transfer = shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400, "gift"));
         assertThat(transfer.isAccepted()).isFalse();
         sender.restartAfterPowerLoss();
         shop.simulation.getNetwork().heal();

@@ -232,7 +232,7 @@ class WalletRecoveryTest {
         shop.await(second.wallet.refresh());
         first.payAccepted(100);
 
-        assertThatThrownBy(() -> shop.await(second.wallet.send(shop.credential.merchant(), 800)))
+        assertThatThrownBy(() -> shop.await(second.wallet.send(shop.credential.merchant(), 800, "gift")))
                 .extracting("code")
                 .isEqualTo(WalletException.Code.REFUSED);
         assertThat(second.synchronizeRepeatedly(15, 900).spendable()).isEqualTo(900);

@@ -38,7 +38,7 @@ class WalletRespendTest {
             Shop.Device recipient = shop.createWallet(WalletConfig.DEFAULT.withPreferredCommitteeId(depth % 2));
             shop.simulation.runFor(Duration.ofMillis(500));
 
-            assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 1_000))
+            assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 1_000, "gift"))
                             .isAccepted())
                     .isTrue();
 
@@ -91,8 +91,10 @@ class WalletRespendTest {
                 .fundLocks(10_000);
         Shop.Device recipient = shop.createWallet(WalletConfig.DEFAULT);
         for (int round = 1; round <= 50; round++) {
+            String requestIdPrefix = "gift-" + round + "-";
             shop.await(Futures.collect(IntStream.range(0, 19)
-                    .mapToObj(index -> (index % 2 == 0 ? alice : other).wallet.send(recipient.key.getPublicKey(), 10))
+                    .mapToObj(index -> (index % 2 == 0 ? alice : other)
+                            .wallet.send(recipient.key.getPublicKey(), 10, requestIdPrefix + index))
                     .toList()));
             recipient.expectSpendable(190L * round, Duration.ofSeconds(5));
             refund(recipient.payAccepted(5).spend(), 5);
@@ -139,10 +141,10 @@ class WalletRespendTest {
         shop.runBatches(2);
         alice.signUnusedPayment(2);
         shop.runBatches(2);
-        shop.await(alice.wallet.send(bob.key.getPublicKey(), 30));
+        shop.await(alice.wallet.send(bob.key.getPublicKey(), 30, "gift"));
         bob.expectSpendable(30, RESPEND_LIMIT);
         shop.runBatches(2);
-        Transfer received = shop.await(bob.wallet.send(alice.key.getPublicKey(), 4));
+        Transfer received = shop.await(bob.wallet.send(alice.key.getPublicKey(), 4, "gift"));
         shop.runBatches(10);
         alice.signUnusedPayment(5);
         shop.isolate("ledger");

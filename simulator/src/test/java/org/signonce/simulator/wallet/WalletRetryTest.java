@@ -11,8 +11,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.Wallet;
+import org.signonce.client.wallet.Futures;
 import org.signonce.client.wallet.Payout;
 import org.signonce.client.wallet.Transfer;
+import org.signonce.client.wallet.WalletAgent;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Lock;
@@ -56,14 +59,24 @@ class WalletRetryTest {
         recipient.awaitBalance(balance -> balance.spendable() == 800, Duration.ofSeconds(20));
     }
 
+    @Test
+    void everySendMethodRequiresARequestId() {
+        assertThat(Stream.of(Wallet.class, WalletAgent.class).flatMap(type -> Stream.of(type.getMethods())))
+                .filteredOn(method -> method.getName().startsWith("send"))
+                .isNotEmpty()
+                .allSatisfy(method -> assertThat(method.getParameterTypes()).endsWith(String.class));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void sendWithoutARequestIdThatIsRepeatedAfterAPendingResultPaysOnce(boolean settlesBeforeTheRetry) {
+    void equalSendsThatArePendingTogetherPayOnceEach(boolean settlesBeforeTheRetry) {
         Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         PublicKey key = shop.credential.merchant();
+        Supplier<List<Transfer>> sends = () -> shop.await(Futures.collect(
+                List.of(sender.wallet.send(key, 400, "order-1"), sender.wallet.send(key, 400, "order-2"))));
         shop.isolate("operator-0", "operator-1", "operator-2");
-        Transfer pending = shop.await(sender.wallet.send(key, 400));
-        assertThat(pending.isAccepted()).isFalse();
+        List<Transfer> pending = sends.get();
+        assertThat(pending).noneMatch(Transfer::isAccepted).doesNotHaveDuplicates();
         sender.restartAfterPowerLoss();
         shop.simulation.getNetwork().heal();
         shop.runBatches(5);
@@ -72,10 +85,10 @@ class WalletRetryTest {
             sender.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(20));
         }
 
-        assertThat(shop.await(sender.wallet.send(key, 400)))
-                .extracting(Transfer::spend, Transfer::isAccepted)
-                .containsExactly(pending.spend(), true);
-        assertThat(shop.await(sender.wallet.send(key, 400)).spend()).isNotEqualTo(pending.spend());
+        assertThat(sends.get())
+                .allMatch(Transfer::isAccepted)
+                .extracting(Transfer::spend)
+                .containsExactly(pending.getFirst().spend(), pending.getLast().spend());
         assertThat(sender.wallet.getBalance().spendable()).isEqualTo(200);
     }
 
