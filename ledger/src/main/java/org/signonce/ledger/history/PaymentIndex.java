@@ -27,6 +27,8 @@ import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the blocks that hold the events of a spend ID, a payment ID or a payee, with blocking, thread-safe operations. Keys
@@ -43,8 +45,12 @@ import org.signonce.protocol.crypto.PublicKey;
  */
 @SuppressWarnings("ByteBufferBackingArray") // startKey allocates every buffer.
 public final class PaymentIndex implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PaymentIndex.class);
     private static final Domain KEY_DOMAIN = new Domain("ledger/payment-index");
-    private static final byte VERSION = 2;
+
+    /** An index of version 2 has no markers, so it may have lost keys. */
+    private static final byte VERSION = 3;
+
     private static final int POSITION_BYTES = Long.BYTES + Integer.BYTES;
     private static final long ORDINAL_MASK = (1 << 20) - 1;
     private static final long HASH_MASK = ~ORDINAL_MASK;
@@ -78,7 +84,7 @@ public final class PaymentIndex implements Closeable {
     private PaymentEvent.Position indexedEnd = START;
     private @Nullable SortedKeys keys;
     private long lineage;
-    private boolean isCorrupt;
+    private boolean hasFailed;
     private boolean isClosed;
 
     @FunctionalInterface
@@ -99,7 +105,7 @@ public final class PaymentIndex implements Closeable {
     }
 
     /**
-     * Opens the index and returns the position of the first block that it lacks. It is emptied if it is corrupt, or does not
+     * Opens the index and returns the position of the first block that it lacks. It is emptied if it is damaged, or does not
      * belong to a history of {@code historyLineage} that ends at {@code historyEnd}.
      */
     public synchronized PaymentEvent.Position open(long historyLineage, PaymentEvent.Position historyEnd)
@@ -114,7 +120,13 @@ public final class PaymentIndex implements Closeable {
     private PaymentEvent.Position readStoredEnd(long historyLineage, PaymentEvent.Position historyEnd)
             throws IOException {
         lineage = historyLineage;
-        openKeys(isCorrupt);
+        try {
+            openKeys(/* discardsContent= */ false);
+        } catch (IOException exception) {
+            // An absent archive fails this call too, and so keeps its index.
+            openKeys(/* discardsContent= */ true);
+            LOGGER.warn("building the payment index again: {}", exception.getMessage());
+        }
         byte[] label = callKeys(SortedKeys::readLabel);
         if (label == null) {
             return START;
@@ -155,6 +167,7 @@ public final class PaymentIndex implements Closeable {
 
     /** States that all blocks before {@code end} are added, and writes the run if it is due. */
     public synchronized void advanceTo(PaymentEvent.Position end) throws IOException {
+        requireKeys();
         indexedEnd = end;
         if (idEntries.size() >= maxRunEntries
                 || runBlocks.size() >= MAX_RUN_BLOCKS
@@ -349,16 +362,20 @@ public final class PaymentIndex implements Closeable {
 
     /** After an error, every call fails until the next {@link #open}. */
     private synchronized byte @Nullable [] callKeys(KeysCall call) throws IOException {
-        if (keys == null) {
-            throw new IOException("the payment index is not open");
-        }
         try {
-            return call.call(keys);
+            return call.call(requireKeys());
         } catch (IOException exception) {
-            isCorrupt = RocksKeys.isCorruption(exception);
+            hasFailed = true;
             closeKeys();
             throw exception;
         }
+    }
+
+    private SortedKeys requireKeys() throws IOException {
+        if (keys == null) {
+            throw new IOException("the payment index is not open");
+        }
+        return keys;
     }
 
     private void openKeys(boolean discardsContent) throws IOException {
@@ -373,14 +390,13 @@ public final class PaymentIndex implements Closeable {
                         store.getDisks().getLast().getPath(),
                         networkId.value().word0(),
                         store.getSetup().partition());
-        try {
-            keys = dataDirectory == null
-                    ? new MemoryKeys()
-                    : RocksKeys.openUnsynced(dataDirectory, path, discardsContent);
-            isCorrupt = false;
-        } catch (IOException exception) {
-            isCorrupt |= RocksKeys.isCorruption(exception);
-            throw exception;
+        keys = dataDirectory == null ? new MemoryKeys() : RocksKeys.openUnsynced(dataDirectory, path, discardsContent);
+        if (hasFailed) {
+            callKeys(open -> {
+                open.verify();
+                return null;
+            });
+            hasFailed = false;
         }
     }
 

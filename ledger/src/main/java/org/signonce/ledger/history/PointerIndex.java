@@ -24,7 +24,10 @@ public final class PointerIndex implements Closeable {
     public static final long UNKNOWN = -1;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(PointerIndex.class);
-    private static final byte VERSION = 1;
+
+    /** An index of version 1 has no markers, so it may have lost keys. */
+    private static final byte VERSION = 2;
+
     private static final int POINTER_BYTES = 7;
     private static final long MAX_POINTER = (1L << (Byte.SIZE * POINTER_BYTES)) - 1;
 

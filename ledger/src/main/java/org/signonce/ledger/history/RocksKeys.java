@@ -1,6 +1,8 @@
 package org.signonce.ledger.history;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -15,11 +17,15 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** Keys in a RocksDB database. Its native memory is one block cache, which also holds the filters, and two write buffers. */
+/**
+ * Keys in a RocksDB database. Its native memory is one block cache, which also holds the filters, and two write buffers.
+ *
+ * <p>RocksDB opens a damaged or outdated MANIFEST without the tables that it omits, and still replays the newest writes. So each
+ * write adds a marker, its sequence number, and a database that lacks a marker does not open.
+ */
 final class RocksKeys implements SortedKeys {
     private static final String DIRECTORY_NAME = "/ledger-index";
     private static final long CACHE_BYTES = 256 << 20;
@@ -29,6 +35,8 @@ final class RocksKeys implements SortedKeys {
     /** Shorter than a prefix, so that no search finds it. */
     private static final byte[] LABEL_KEY = {0};
 
+    private static final byte[] WRITE_COUNT_KEY = {0, 0};
+
     private static final byte[] EMPTY_VALUE = {};
 
     private final LRUCache cache;
@@ -37,6 +45,7 @@ final class RocksKeys implements SortedKeys {
     private final ReadOptions searchOptions = new ReadOptions().setPrefixSameAsStart(true);
     private final WriteOptions writeOptions = new WriteOptions();
     private final RocksDB database;
+    private long writeCount;
 
     private RocksKeys(String path, long cacheBytes, boolean isSynced, boolean discardsContent) throws IOException {
         cache = new LRUCache(cacheBytes);
@@ -68,6 +77,12 @@ final class RocksKeys implements SortedKeys {
             closeOptions();
             throw new IOException(exception);
         }
+        try {
+            verifyMarkers();
+        } catch (RocksDBException exception) {
+            close();
+            throw new IOException(exception);
+        }
     }
 
     static RocksKeys open(String dataDirectory, boolean discardsContent) throws IOException {
@@ -81,10 +96,20 @@ final class RocksKeys implements SortedKeys {
         return new RocksKeys(path, CACHE_BYTES / 8, /* isSynced= */ false, discardsContent);
     }
 
-    static boolean isCorruption(IOException exception) {
-        return exception.getCause() instanceof RocksDBException cause
-                && cause.getStatus() != null
-                && cause.getStatus().getCode() == Status.Code.Corruption;
+    private void verifyMarkers() throws RocksDBException {
+        byte[] storedCount = database.get(WRITE_COUNT_KEY);
+        writeCount = storedCount == null ? 0 : ByteBuffer.wrap(storedCount).getLong();
+        for (long sequence = 1; sequence <= writeCount; sequence++) {
+            if (database.get(encodeMarker(sequence)) == null) {
+                throw new RocksDBException(
+                        "%s has lost write %d of %d".formatted(database.getName(), sequence, writeCount));
+            }
+        }
+    }
+
+    /** A marker is a bare prefix, so it sorts before the start of every search within that prefix. */
+    private static byte[] encodeMarker(long sequence) {
+        return ByteBuffer.allocate(PREFIX_BYTES).putLong(sequence).array();
     }
 
     private static void loadLibrary(String dataDirectory) throws IOException {
@@ -98,13 +123,17 @@ final class RocksKeys implements SortedKeys {
     }
 
     @Override
-    public void addAll(List<byte[]> keys, byte[] label) throws IOException {
+    public synchronized void addAll(List<byte[]> keys, byte[] label) throws IOException {
         try (WriteBatch batch = new WriteBatch()) {
             for (byte[] key : keys) {
                 batch.put(key, EMPTY_VALUE);
             }
             batch.put(LABEL_KEY, label);
+            byte[] marker = encodeMarker(writeCount + 1);
+            batch.put(marker, EMPTY_VALUE);
+            batch.put(WRITE_COUNT_KEY, marker);
             database.write(writeOptions, batch);
+            writeCount++;
         } catch (RocksDBException exception) {
             throw new IOException(exception);
         }
@@ -133,7 +162,7 @@ final class RocksKeys implements SortedKeys {
     @Override
     public void visitKeys(byte[] prefix, KeyVisitor visitor) throws IOException {
         try (RocksIterator iterator = database.newIterator(searchOptions)) {
-            for (iterator.seek(prefix); iterator.isValid(); iterator.next()) {
+            for (iterator.seek(Arrays.copyOf(prefix, PREFIX_BYTES + 1)); iterator.isValid(); iterator.next()) {
                 visitor.visitKey(iterator.key());
             }
             iterator.status();

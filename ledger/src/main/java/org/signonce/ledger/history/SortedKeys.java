@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A sorted set of byte strings and one label, with blocking, thread-safe operations. */
 interface SortedKeys {
-    /** The length of the prefix within which {@link #findCeiling} searches. */
+    /** The length of the prefix within which {@link #findCeiling} searches. Every key is longer. */
     int PREFIX_BYTES = Long.BYTES;
 
     /** Atomically adds {@code keys} and sets the label. A crash may lose the latest calls. */

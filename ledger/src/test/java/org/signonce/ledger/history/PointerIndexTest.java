@@ -1,14 +1,19 @@
 package org.signonce.ledger.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.protocol.codec.ByteWriter;
 
 /** Runs on RocksDB, which the simulator replaces. */
@@ -71,6 +76,42 @@ class PointerIndexTest {
                     .isEqualTo(PointerIndex.UNKNOWN);
             index.prepare(LINEAGE);
             assertThat(index.isDamaged()).isFalse();
+            assertThat(index.getKeyBytes(LINEAGE)).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void givesNoAnswerAfterItHasLostATable(ManifestFaults fault) throws IOException {
+        fillIndex(directory.toString()).close();
+        try (PointerIndex index = openIndex(directory.toString(), LINEAGE)) {
+            index.addEntries(PointerIndex.encodeEntry(7000, ENTRY_COUNT + 1));
+        }
+        fault.injectInto(directory.resolve("ledger-index"));
+
+        try (PointerIndex index = new PointerIndex(directory.toString())) {
+            assertThatThrownBy(() -> index.prepare(LINEAGE)).isInstanceOf(IOException.class);
+            assertThat(index.findPointer(new PointerQuery(LINEAGE, KEY_BYTES, 1, ENTRY_COUNT)))
+                    .isEqualTo(PointerIndex.UNKNOWN);
+            index.prepare(LINEAGE);
+            assertThat(index.isDamaged()).isFalse();
+            assertThat(index.getKeyBytes(LINEAGE)).isZero();
+        }
+    }
+
+    @Test
+    void indexOfAnEarlierReleaseIsBuiltAgain() throws IOException {
+        RocksKeys released = RocksKeys.open(directory.toString(), /* discardsContent= */ false);
+        released.addAll(
+                List.of(),
+                ByteBuffer.allocate(17)
+                        .put((byte) 1)
+                        .putLong(LINEAGE)
+                        .putLong(KEY_BYTES)
+                        .array());
+        released.close();
+
+        try (PointerIndex index = openIndex(directory.toString(), LINEAGE)) {
             assertThat(index.getKeyBytes(LINEAGE)).isZero();
         }
     }
