@@ -175,7 +175,7 @@ public final class LedgerNode implements Node {
         }
         return replica != null && replica.isComplete()
                 ? null
-                : "copying the history from the other node of partition " + partitionIndex;
+                : "waiting for the archive, or copying the history from the other node of partition " + partitionIndex;
     }
 
     @Override

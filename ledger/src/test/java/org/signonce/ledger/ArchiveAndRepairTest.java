@@ -81,13 +81,14 @@ class ArchiveAndRepairTest {
 
         assertThat(primary.getDisk().listFiles()).containsAll(localFiles);
         assertThat(getStatus(primary).get("storage_errors").toString()).contains("cannot archive");
-        assertThat(ledger.isReady(primary)).isTrue();
+        assertThat(ledger.isReady(primary)).isEqualTo(!isAbsent);
         assertHistoryHolds();
 
         primary.getSecondDisk().setAbsent(false);
         primary.getSecondDisk().setFull(false);
         ledger.simulation.runFor(Duration.ofSeconds(10));
         assertThat(getStatus(primary)).containsEntry("storage_errors", List.of());
+        assertThat(ledger.isReady(primary)).isTrue();
         assertThat(sumHistoryBytes(primary.getDisk())).isLessThan(MAX_LOCAL_BYTES);
     }
 
@@ -202,6 +203,24 @@ class ArchiveAndRepairTest {
         assertThat(ledger.isReady(replaced)).isFalse();
         assertThat(listHistoryFiles(replaced.getSecondDisk())).isEmpty();
         replaced.getSecondDisk().setFull(false);
+        ledger.awaitReady();
+        replaceBothDisks(ledger.machines.get(1 - machineIndex));
+        ledger.awaitReady();
+        assertHistoryHolds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void replacedNodeIsNotReadyWhileItsArchiveIsAbsent(int machineIndex) {
+        SimulatedMachine replaced = ledger.machines.get(machineIndex);
+        replaceBothDisks(replaced);
+        replaced.getSecondDisk().setAbsent(true);
+        pay(liveLock, 40);
+
+        assertThat(ledger.isReady(replaced)).isFalse();
+        assertThat(getStatus(replaced)).containsEntry("history_complete", false);
+
+        replaced.getSecondDisk().setAbsent(false);
         ledger.awaitReady();
         replaceBothDisks(ledger.machines.get(1 - machineIndex));
         ledger.awaitReady();

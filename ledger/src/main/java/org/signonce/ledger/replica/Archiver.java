@@ -63,6 +63,10 @@ final class Archiver {
     private Completeness completeness = Completeness.UNKNOWN;
     private boolean isSearchDue = true;
     private boolean isArchivePresent = true;
+
+    /** Whether the newest search has missed a file that belongs in the absent archive. */
+    private boolean lacksArchivedFiles;
+
     private @Nullable String archiveError;
     private @Nullable String copyError;
     private @Nullable Cancellable idleTimer;
@@ -110,7 +114,7 @@ final class Archiver {
         idleTimer = null;
         store.submit(queue, _ -> probeArchive(), result -> {
             boolean isPresent = result instanceof CallResult.Success<?>;
-            isSearchDue |= isPresent && !isArchivePresent;
+            isSearchDue |= isPresent != isArchivePresent;
             isArchivePresent = isPresent;
             switch (result) {
                 case CallResult.Success<List<BlockFile>>(List<BlockFile> localFiles) -> archiveOldest(localFiles);
@@ -127,8 +131,7 @@ final class Archiver {
     }
 
     private void archiveOldest(List<BlockFile> localFiles) {
-        BlockFile logFile = store.getFile(
-                StreamId.LOG, Math.max(archivedLogBytes, store.getLog().getStartPosition()));
+        BlockFile logFile = store.getFile(StreamId.LOG, getArchivedLogEnd());
         Stream<Placement> derivedFiles = head.get().extent().getStreams().stream()
                 .flatMap(stream -> localFiles.stream()
                         .filter(file -> file.equals(store.getFile(stream, file.start())))
@@ -153,6 +156,10 @@ final class Archiver {
         });
     }
 
+    private long getArchivedLogEnd() {
+        return Math.max(archivedLogBytes, store.getLog().getStartPosition());
+    }
+
     private void finishArchiving(CallResult<?> result) {
         archiveError = updateError(archiveError, result, "cannot archive to " + archive);
         continueSearch(/* isIdle= */ archiveError != null);
@@ -169,47 +176,53 @@ final class Archiver {
     private void continueSearch(boolean isIdle) {
         if (searches.isEmpty() && isSearchDue) {
             isSearchDue = false;
+            lacksArchivedFiles = false;
             HistoryExtent extent = head.get().extent();
             extent.getStreams().forEach(stream -> searches.add(new Search(stream, extent.getSizeBytes(stream))));
-            searches.add(new Search(StreamId.LOG, store.getLog().getStartPosition()));
+            searches.add(new Search(StreamId.LOG, getArchivedLogEnd()));
         }
         Search search = searches.peek();
         if (search == null) {
-            completeness = Completeness.COMPLETE;
+            completeness = lacksArchivedFiles ? Completeness.INCOMPLETE : Completeness.COMPLETE;
             copyError = null;
             scheduleStep(isIdle);
             return;
         }
-        long archiveLimit = getArchiveLimit(search.stream());
-        // An absent archive probably still has its files, and the data directory has no room for them.
-        long lowestEnd = isArchivePresent
-                ? 0
-                : store.getFile(search.stream(), Math.max(0, archiveLimit)).start();
-        store.submit(queue, _ -> findMissingFile(search, lowestEnd), result -> {
+
+        store.submit(queue, _ -> findMissingFile(search), result -> {
             if (!(result instanceof CallResult.Success<Long>(Long end))) {
                 finishCopy(result);
-            } else if (end <= lowestEnd || end < search.end()) {
+            } else if (end == 0 || end < search.end()) {
                 searches.remove();
-                if (end > lowestEnd) {
+                if (end > 0) {
                     searches.addFirst(new Search(search.stream(), end));
                 }
                 continueSearch(isIdle);
             } else {
-                completeness = Completeness.INCOMPLETE;
-                BlockFile file = store.getFile(search.stream(), end - 1);
-                placeFile(
-                        file.end() <= archiveLimit
-                                ? new Placement(search.stream(), file, file.end(), archive)
-                                : new Placement(search.stream(), file, end, localDisk),
-                        this::finishCopy);
+                copyLastFile(search, isIdle);
             }
         });
     }
 
+    private void copyLastFile(Search search, boolean isIdle) {
+        completeness = Completeness.INCOMPLETE;
+        BlockFile file = store.getFile(search.stream(), search.end() - 1);
+        if (file.end() > getArchiveLimit(search.stream())) {
+            placeFile(new Placement(search.stream(), file, search.end(), localDisk), this::finishCopy);
+        } else if (isArchivePresent) {
+            placeFile(new Placement(search.stream(), file, file.end(), archive), this::finishCopy);
+        } else {
+            // The data directory has no room for the older files.
+            lacksArchivedFiles = true;
+            searches.remove();
+            continueSearch(isIdle);
+        }
+    }
+
     /** Returns the offset from which on the files of {@code search} are known to exist. */
-    private long findMissingFile(Search search, long lowestEnd) throws IOException {
+    private long findMissingFile(Search search) throws IOException {
         long end = search.end();
-        for (int count = 0; count < FILES_PER_SEARCH && end > lowestEnd; count++) {
+        for (int count = 0; count < FILES_PER_SEARCH && end > 0; count++) {
             BlockFile file = store.getFile(search.stream(), end - 1);
             if (!file.reaches(localDisk, end) && !file.reaches(archive, end)) {
                 break;
