@@ -138,6 +138,26 @@ class ActivationTest {
     }
 
     @Test
+    void newRulesStartWhileOnlyTheMirrorsHaveTheOldBatches() throws IOException {
+        loadDisks(1, true);
+        SimulatedMachine released = ledger.getPrimary(1);
+        ledger.releasedMachines.add(released);
+        ledger.machines.forEach(ledger::start);
+        ledger.awaitConfirmed(releasedHeader.header().height() + 100);
+        Stream.of(0, 1, 2)
+                .forEach(partition ->
+                        ledger.getPrimary(partition).getSecondDisk().setAbsent(true));
+
+        ledger.releasedMachines.clear();
+        released.kill();
+        ledger.start(released);
+        awaitNewestRules();
+
+        assertMigratedAmounts();
+        new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    @Test
     void reversalsBeforeTheNewestRulesAreListedInPages() throws IOException {
         loadDisks(1, true);
         ledger.releasedMachines.add(ledger.getPrimary(ledger.getPartition(lock) == 1 ? 2 : 1));

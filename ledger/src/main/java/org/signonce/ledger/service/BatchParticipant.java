@@ -97,19 +97,31 @@ public final class BatchParticipant {
     }
 
     private void runReclaimsAndClose(long height) {
+        // The first batch of rules version 2 reads the history as it closes, and a reclaim can become due while it
+        // waits.
+        partition.computeUntilSuccess(partition.createReadSet(), () -> runReclaimsOrClose(height), isClosed -> {
+            if (isClosed) {
+                partition.respondWhenCommitted(
+                        Objects.requireNonNull(closeResponder), getClosedBatch().getSentPageCounts());
+                closeResponder = null;
+            } else {
+                environment.execute(() -> runReclaimsAndClose(height));
+            }
+        });
+    }
+
+    /** Returns whether it has closed the batch. */
+    private boolean runReclaimsOrClose(long height) {
         if (partition.getState().hasDueReclaims()) {
             partition.execute(new Command.RunReclaims());
-            environment.execute(() -> runReclaimsAndClose(height));
-            return;
+            return false;
         }
         Rules rules = partition.getState().getRules();
         if (rules.getFirstHeight(2) != 0 && !windows.equals(rules.findWindows())) {
             partition.execute(windows);
         }
         partition.execute(new Command.CloseBatch(height, claimWindowMillis));
-        partition.respondWhenCommitted(
-                Objects.requireNonNull(closeResponder), getClosedBatch().getSentPageCounts());
-        closeResponder = null;
+        return true;
     }
 
     private void handleGetCredits(BatchMethods.CreditPageRequest request, Responder<byte[]> responder) {

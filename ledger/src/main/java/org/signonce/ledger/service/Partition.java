@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.history.StreamStore;
@@ -13,6 +14,7 @@ import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.CommandRun;
 import org.signonce.ledger.state.PartitionState;
 import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.store.HistoryFile;
@@ -173,12 +175,26 @@ public final class Partition {
         computeUntilSuccess(readSet, () -> prefetchAndExecute(command), callback);
     }
 
-    /** Applies {@code command}, which reads no history that is not loaded, and logs it if it had an effect. */
+    /**
+     * Applies {@code command}, and logs it if it had an effect. One that reads history must run in a computation of a loader. If that
+     * history is missing, the items before it are logged, and the repetition of the command returns their first decisions.
+     */
     List<Decision> execute(Command command) {
-        PartitionState.Result result = state.apply(command, log.getTail().endPosition());
+        CommandRun run = new CommandRun(command, log.getTail().endPosition());
+        try {
+            history.runChange(() -> state.applyItems(run));
+        } catch (DataNotLoaded miss) {
+            finishRun(run);
+            throw miss;
+        }
+        return finishRun(run);
+    }
+
+    private List<Decision> finishRun(CommandRun run) {
+        PartitionState.Result result = state.finishRun(run);
         if (result.hasChanged()) {
-            log.append(command.encode());
-            if (command instanceof Command.CloseBatch) {
+            log.append(run.getAppliedPart().encode());
+            if (run.getCommand() instanceof Command.CloseBatch) {
                 maybeSaveSnapshot(log.getTail(), log::awaitCommitted);
             }
             changeListeners.forEach(listener -> listener.accept(result));
@@ -197,10 +213,11 @@ public final class Partition {
 
     private List<Decision> prefetchAndExecute(Command command) {
         state.prefetch(command);
-        return history.runChange(() -> execute(command));
+        return execute(command);
     }
 
-    private <T> void computeUntilSuccess(ReadSet readSet, Supplier<T> computation, Consumer<T> callback) {
+    /** Repeats {@code computation} for as long as the history that it reads is unavailable. */
+    <T> void computeUntilSuccess(ReadSet readSet, Supplier<T> computation, Consumer<T> callback) {
         commandLoader.compute(readSet, computation, result -> {
             switch (result) {
                 case CallResult.Success<T>(T value) -> callback.accept(value);
@@ -274,13 +291,18 @@ public final class Partition {
         List<Command> commands = entries.stream()
                 .map(entry -> decodeCommand(LogTail.extractCommand(entry.payload())))
                 .toList();
+        List<CommandRun> runs = IntStream.range(0, commands.size())
+                .mapToObj(index ->
+                        new CommandRun(commands.get(index), entries.get(index).position()))
+                .toList();
         int[] appliedCount = {0};
         Supplier<Runnable> applyRemaining = () -> {
             for (; appliedCount[0] < commands.size(); appliedCount[0]++) {
                 Command command = commands.get(appliedCount[0]);
                 RecordLog.Entry entry = entries.get(appliedCount[0]);
                 state.prefetch(command);
-                history.runChange(() -> state.apply(command, entry.position()));
+                CommandRun run = runs.get(appliedCount[0]);
+                state.finishRun(history.runChange(() -> state.applyItems(run)));
                 if (command instanceof Command.CloseBatch && entry.getNextPosition() <= committedPosition) {
                     maybeSaveSnapshot(LogTail.of(entry), Runnable::run);
                 }

@@ -159,6 +159,13 @@ public sealed interface Command extends Encodable {
             return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, true);
         }
 
+        /** Returns a command that skips all certificates but the first {@code count}. */
+        SettleCertificates limitCertificates(int count) {
+            MemberSet[] limited = voters.clone();
+            Arrays.fill(limited, count, limited.length, MemberSet.EMPTY);
+            return new SettleCertificates(encodedBundle, compressedBundle, spends, limited, isFromAcquirer);
+        }
+
         /** Returns the certificates of the bundle that an encoded {@code SettleCertificates} command holds. */
         public static List<Certificate> readCertificates(NetworkId networkId, byte[] encodedCommand) {
             if (!(CODEC.decode(networkId, encodedCommand) instanceof SettleCertificates command)) {

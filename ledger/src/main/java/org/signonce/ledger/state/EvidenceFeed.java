@@ -65,7 +65,7 @@ public final class EvidenceFeed {
         if (!registry.isOperator(evidence.operator())) {
             return batch.decide(Outcome.UNKNOWN_OPERATOR);
         }
-        Hash key = computeKey(evidence.operator(), evidence.firstSpend().id(), evidence.getSecondId());
+        Hash key = computeKey(evidence);
         Decision decision = historyIndex.find(HistoryIndex.Kind.EVIDENCE, key, Decision::readFrom);
         if (decision == null) {
             decision = batch.decide(Outcome.APPLIED);
@@ -80,6 +80,15 @@ public final class EvidenceFeed {
             }
         }
         return decision;
+    }
+
+    /** Loads what {@link #publish} reads. */
+    void prefetchDecision(Evidence evidence) {
+        historyIndex.prefetch(HistoryIndex.Kind.EVIDENCE, computeKey(evidence));
+    }
+
+    private Hash computeKey(Evidence evidence) {
+        return computeKey(evidence.operator(), evidence.firstSpend().id(), evidence.getSecondId());
     }
 
     Hash computeKey(PublicKey operator, Hash firstSpendId, Hash secondSpendId) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.LongTable;
@@ -66,7 +67,7 @@ public final class PartitionState {
         reversals = new Reversals(parameters.networkId(), data);
         releases = new Releases(data);
         policy = new PolicyPublisher(data);
-        migration = new RulesMigration(parameters.networkId(), data, history::readCommand);
+        migration = new RulesMigration(parameters.networkId(), data, history);
         operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
         prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals, releases);
         view = new PartitionView(setup, data, settlement, reversals, this::getCreditedHeight);
@@ -158,45 +159,70 @@ public final class PartitionState {
         }
     }
 
-    /** Makes the lookups that {@link #apply} would make now, and changes nothing. */
+    /** Makes, in few rounds, the lookups that {@code command} is likely to make now, and changes nothing. */
     public void prefetch(Command command) {
         prefetcher.prefetch(command);
     }
 
-    /** Applies {@code command}, which the caller logs at {@code logPosition} if the result says that it has to. */
-    public Result apply(Command command, long logPosition) {
+    /**
+     * Applies the remaining items of {@code run}. After a {@link DataNotLoaded}, the caller either repeats this call before any
+     * other change, or finishes the run with the items that are applied.
+     */
+    public CommandRun applyItems(CommandRun run) {
+        for (; run.appliedCount < run.itemCount; run.appliedCount++) {
+            long initialHistoryBytes = history.getSizeBytes();
+            int initialReclaimCount = data.locks().getQueuedReclaimCount();
+            int initialHoldCount = data.reserves().getHoldCount();
+            history.startItem();
+            Decision decision = applyItem(run, run.appliedCount);
+            if (decision != null) {
+                run.decisions.add(decision);
+            }
+            // Every effect of a submission writes to the history file, adds an entry, queues a reclaim or adds a hold.
+            run.hasChanged |= run.command instanceof Command.Control
+                    || history.getSizeBytes() != initialHistoryBytes
+                    || data.locks().getQueuedReclaimCount() != initialReclaimCount
+                    || data.reserves().getHoldCount() != initialHoldCount;
+        }
+        return run;
+    }
+
+    /** Ends {@code run}, whose applied part the caller logs if the result says that it has to. */
+    public Result finishRun(CommandRun run) {
         long initialHistoryBytes = history.getSizeBytes();
-        int initialReclaimCount = data.locks().getQueuedReclaimCount();
-        int initialHoldCount = data.reserves().getHoldCount();
-        List<Decision> decisions = switch (command) {
-            case Command.SettleCertificates certificates -> {
-                data.accountHistory().prefetchPayees(certificates.spends());
-                yield settlement.settle(certificates, logPosition);
-            }
-            case Command.RunOperations run ->
-                run.operations().stream().map(operationRunner::run).toList();
-            case Command.RecordEvidence(Evidence evidence) ->
-                List.of(data.evidenceFeed().publish(evidence));
-            case Command.ReleaseCoins release -> releases.releaseCoins(release, logPosition);
-            case Command.HoldFunds hold -> List.of(data.accounts().holdFunds(hold));
-            case Command.RunHeldRefund(SignedOperation signed, long releaseHeight) ->
-                List.of(operationRunner.runRefund(signed, (Operation.Refund) signed.operation(), releaseHeight));
-            case Command.Control control -> {
-                applyControl(control, logPosition);
-                yield List.of();
-            }
-        };
+        if (run.command instanceof Command.SettleCertificates) {
+            data.batch().flushSpendEntries(run.logPosition, run.outcomeIds);
+        }
         data.batch().flushEntries();
         List<PublicKey> fundedOwners = List.copyOf(data.fundedOwners());
         data.fundedOwners().clear();
-        // Every effect of a submission writes to the history file, queues a reclaim or adds a hold.
-        return new Result(
-                decisions,
-                command instanceof Command.Control
-                        || history.getSizeBytes() != initialHistoryBytes
-                        || data.locks().getQueuedReclaimCount() != initialReclaimCount
-                        || data.reserves().getHoldCount() != initialHoldCount,
-                fundedOwners);
+        return new Result(run.decisions, run.hasChanged || history.getSizeBytes() != initialHistoryBytes, fundedOwners);
+    }
+
+    /** Returns null for a control command, and for a certificate that failed verification. */
+    private @Nullable Decision applyItem(CommandRun run, int index) {
+        return switch (run.command) {
+            case Command.SettleCertificates certificates -> {
+                if (index == 0) {
+                    data.accountHistory().prefetchPayees(certificates.spends());
+                }
+                yield certificates.voters()[index].isEmpty()
+                        ? null
+                        : settlement.settleCertificate(new Arrival(certificates, run.logPosition, index), run);
+            }
+            case Command.RunOperations(List<SignedOperation> operations) -> operationRunner.run(operations.get(index));
+            case Command.RecordEvidence(Evidence evidence) ->
+                data.evidenceFeed().publish(evidence);
+            case Command.ReleaseCoins release ->
+                data.batch().decide(releases.applyRelease(release.releases().get(index), run.logPosition, index));
+            case Command.HoldFunds hold -> data.accounts().holdFunds(hold);
+            case Command.RunHeldRefund(SignedOperation signed, long releaseHeight) ->
+                operationRunner.runRefund(signed, (Operation.Refund) signed.operation(), releaseHeight);
+            case Command.Control control -> {
+                applyControl(control, run.logPosition);
+                yield null;
+            }
+        };
     }
 
     /** Returns the large tables, which a snapshot stores apart from what {@link #save} writes. */
@@ -291,6 +317,8 @@ public final class PartitionState {
     }
 
     private void applyCredits(Command.ApplyCredits page, long logPosition) {
+        // A page is one item. Its lookups depend on its content alone.
+        prefetcher.prefetch(page);
         ClosedBatch batch = getClosedBatch();
         batch.recordPage(page, logPosition);
         ByteReader reader = new ByteReader(parameters.networkId(), page.entries());

@@ -24,11 +24,11 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 
 /**
- * Makes every lookup in the history that applying a command can make, without changing the state. Earlier items of a command
- * affect what later ones read, so where two share a lock it loads more than will be needed.
+ * Loads the history that a command is likely to read, in few rounds and without changing the state. Earlier items of a command
+ * affect what later ones read, so it can load too much or too little. A lookup that it misses only costs time.
  */
 final class Prefetcher {
-    /** With more overlaps than this for one input of a shared lock, which takes an equivocating quorum, a lookup may block. */
+    /** With more overlaps than this for one input of a shared lock, a lookup may block. */
     private static final int MAX_POSSIBLE_CONFLICTS = 16;
 
     private final NetworkId networkId;
@@ -57,7 +57,7 @@ final class Prefetcher {
             case Command.ReleaseCoins release -> DataNotLoaded.forEach(release.releases(), releases::prefetchRelease);
             case Command.RunHeldRefund held -> prefetchOperation(held.refund());
             case Command.RecordEvidence(Evidence evidence) ->
-                prefetchEvidence(evidence.operator(), evidence.firstSpend().id(), evidence.getSecondId());
+                data.evidenceFeed().prefetchDecision(evidence);
             case Command.ApplyCredits page -> DataNotLoaded.forEach(listNoticedSpends(page), spends::findAnnotation);
             case Command.HoldFunds _, Command.Control _ -> {}
         }
@@ -164,9 +164,7 @@ final class Prefetcher {
                 if (lock.isLive() && conflicts.isEmpty()) {
                     spends.prefetchConsumption(lock, input, isFirst);
                 } else if (lock.isLive()) {
-                    DataNotLoaded.forEach(
-                            spends.findUnspentRanges(lock, input),
-                            range -> spends.prefetchConsumption(lock, range, /* isFirst= */ false));
+                    spends.prefetchConsumption(lock, spends.findUnspentRanges(lock, input));
                 }
             }
             if (!conflictIds.isEmpty()) {

@@ -12,7 +12,6 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.ledger.AccountMovement;
-import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
 
@@ -31,26 +30,17 @@ final class Releases {
         batch = data.batch();
     }
 
-    List<Decision> releaseCoins(Command.ReleaseCoins command, long logPosition) {
-        List<Decision> decisions = new ArrayList<>();
-        for (CoinRelease release : command.releases()) {
-            decisions.add(batch.decide(applyRelease(release, logPosition, decisions.size())));
-        }
-        return decisions;
-    }
-
-    /** Makes the lookups of {@link #releaseCoins} for one release, and changes nothing. */
+    /** Makes the lookups of {@link #applyRelease}, and changes nothing. */
     void prefetchRelease(CoinRelease release) {
         LockEntry lock = data.locks().find(release.getRange().lockId());
         if (lock != null && lock.isLive()) {
             // An earlier release of the command may take the first ranges.
-            DataNotLoaded.forEach(
-                    findReleasableRanges(release, lock, MAX_RANGES * CoinRelease.MAX_LIST_SIZE),
-                    range -> spends.prefetchConsumption(lock, range, /* isFirst= */ false));
+            spends.prefetchConsumption(
+                    lock, findReleasableRanges(release, lock, MAX_RANGES * CoinRelease.MAX_LIST_SIZE));
         }
     }
 
-    private Outcome applyRelease(CoinRelease release, long logPosition, int index) {
+    Outcome applyRelease(CoinRelease release, long logPosition, int index) {
         LockEntry lock = data.locks().find(release.getRange().lockId());
         if (lock == null) {
             return Outcome.UNKNOWN_LOCK;
@@ -68,6 +58,7 @@ final class Releases {
         boolean isComplete = ranges.equals(spends.findUnspentRanges(lock, release.getRange()));
         if (!ranges.isEmpty()) {
             IntervalSet coins = SpendRecords.toIntervalSet(ranges);
+            spends.prefetchConsumption(lock, ranges);
             spends.recordRelease(release.computePartitionKey(), lock, ranges, logPosition, index);
             batch.addEntry(Entries.encodeRelease(release, getCommittee(release), coins));
             data.returns()

@@ -1,9 +1,13 @@
 package org.signonce.ledger.state;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongFunction;
+import java.util.Set;
 import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.store.HistoryFile;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
@@ -24,50 +28,67 @@ import org.signonce.protocol.crypto.PublicKey;
 final class RulesMigration {
     private final NetworkId networkId;
     private final PartitionData data;
-    private final LongFunction<byte[]> commandReader;
+    private final HistoryFile history;
 
-    RulesMigration(NetworkId networkId, PartitionData data, LongFunction<byte[]> commandReader) {
+    /** The scan changes nothing, and continues from {@link #scannedHeight} after it has waited for history. */
+    private final List<Runnable> changes = new ArrayList<>();
+
+    private final Set<Hash> claimedSpendIds = new LinkedHashSet<>();
+    private long scannedHeight;
+    private boolean hadBonds;
+
+    RulesMigration(NetworkId networkId, PartitionData data, HistoryFile history) {
         this.networkId = networkId;
         this.data = data;
-        this.commandReader = commandReader;
+        this.history = history;
     }
 
     void migrateState() {
-        data.accounts().announceDebts();
-        boolean mayHaveClaims = data.evidenceFeed().getSize() > 0;
-        boolean hadBonds = false;
-        for (long height = 1; height <= data.archive().getSealedHeight(); height++) {
-            BatchArchive.Contents contents = data.archive().readContents(height);
-            boolean hasBonds = contents.summaries()
-                            .get(LedgerRouting.COORDINATOR_PARTITION)
-                            .totals()
-                            .bonds()
-                    > 0;
-            if (mayHaveClaims || hadBonds || hasBonds) {
-                long batchHeight = height;
-                data.archive().visitBlocks(contents, block -> scanBlock(block, batchHeight));
-            }
-            hadBonds = hasBonds;
+        for (; scannedHeight < data.archive().getSealedHeight(); scannedHeight++) {
+            scanBatch(scannedHeight + 1);
+            history.clearReadSet();
         }
+        DataNotLoaded.forEach(claimedSpendIds, data.spends()::findAnnotation);
+        data.accounts().announceDebts();
+        changes.forEach(Runnable::run);
     }
 
-    private void scanBlock(ExportBlock block, long height) {
+    private void scanBatch(long height) {
+        BatchArchive.Contents contents = data.archive().readContents(height);
+        boolean mayHaveClaims = data.evidenceFeed().getSize() > 0;
+        boolean hasBonds = contents.summaries()
+                        .get(LedgerRouting.COORDINATOR_PARTITION)
+                        .totals()
+                        .bonds()
+                > 0;
+        List<Runnable> batchChanges = new ArrayList<>();
+        if (mayHaveClaims || hadBonds || hasBonds) {
+            data.archive().visitBlocks(contents, block -> scanBlock(block, height, batchChanges));
+        }
+        changes.addAll(batchChanges);
+        hadBonds = hasBonds;
+    }
+
+    private void scanBlock(ExportBlock block, long height, List<Runnable> output) {
         if (block.logPosition() == ExportBlock.INLINE) {
-            block.visitInlineEntries(networkId, entry -> scanEntry(entry, height));
+            block.visitInlineEntries(networkId, entry -> scanEntry(entry, height, output));
             return;
         }
         List<SignedSpend> spends = null;
         for (int index = 0; index < block.data().length; index++) {
             if (block.data()[index] == Outcome.CLAIMED.getId()) {
                 if (spends == null) {
-                    spends = StoredMovementPage.readSpends(networkId, commandReader.apply(block.logPosition()));
+                    spends = StoredMovementPage.readSpends(networkId, history.readCommand(block.logPosition()));
                 }
-                addClaim(spends.get(index).spend(), block.logPosition(), index);
+                Spend spend = spends.get(index).spend();
+                int bundleIndex = index;
+                claimedSpendIds.add(spend.id());
+                output.add(() -> addClaim(spend, block.logPosition(), bundleIndex));
             }
         }
     }
 
-    private void scanEntry(ByteReader entry, long height) {
+    private void scanEntry(ByteReader entry, long height, List<Runnable> output) {
         int tag = entry.readByte();
         if (tag == Entries.BOND_POSTING_TAG || tag == Entries.CLAIM_PAYMENT_TAG) {
             Hash id = Hash.readFrom(entry);
@@ -75,9 +96,9 @@ final class RulesMigration {
             PublicKey target = PublicKey.readFrom(entry);
             long amount = entry.readVarint();
             if (tag == Entries.BOND_POSTING_TAG) {
-                data.batch().sendToBonds(new Credit.BondPayer(target, source, amount, height));
+                output.add(() -> data.batch().sendToBonds(new Credit.BondPayer(target, source, amount, height)));
             } else {
-                data.batch().broadcast(new Credit.ClaimPaymentNotice(id, target, amount));
+                output.add(() -> data.batch().broadcast(new Credit.ClaimPaymentNotice(id, target, amount)));
             }
         }
     }

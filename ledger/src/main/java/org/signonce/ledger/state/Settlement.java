@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
+import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.LruCache;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Evidence;
@@ -54,19 +55,6 @@ final class Settlement {
         return certificateCount;
     }
 
-    /** Returns one decision for each certificate that passed verification. */
-    List<Decision> settle(Command.SettleCertificates command, long logPosition) {
-        List<Decision> decisions = new ArrayList<>(command.spends().size());
-        byte[] outcomeIds = new byte[command.spends().size()];
-        for (int index = 0; index < outcomeIds.length; index++) {
-            if (!command.voters()[index].isEmpty()) {
-                decisions.add(settleCertificate(new Arrival(command, logPosition, index), outcomeIds));
-            }
-        }
-        batch.flushSpendEntries(logPosition, outcomeIds);
-        return decisions;
-    }
-
     void save(ByteWriter writer) {
         writer.writeVarint(certificateCount);
     }
@@ -75,7 +63,8 @@ final class Settlement {
         certificateCount = reader.readVarint();
     }
 
-    private Decision settleCertificate(Arrival arrival, byte[] outcomeIds) {
+    Decision settleCertificate(Arrival arrival, CommandRun run) {
+        byte[] outcomeIds = run.outcomeIds;
         Spend spend = arrival.getSpend();
         List<LockEntry> inputLocks = new ArrayList<>(spend.inputs().size());
         Outcome refusal = spends.resolveInputs(spend, inputLocks);
@@ -90,8 +79,15 @@ final class Settlement {
         }
         List<SpendHistory.SpentRange> conflicts = spends.findConflicts(spend, inputLocks);
         if (!conflicts.isEmpty()) {
+            for (int index = 0; index < inputLocks.size(); index++) {
+                LockEntry lock = inputLocks.get(index);
+                if (lock.isLive()) {
+                    spends.prefetchConsumption(
+                            lock, spends.findUnspentRanges(lock, spend.inputs().get(index)));
+                }
+            }
             List<PublicKey> equivocators =
-                    publishEvidence(arrival, spends.completeConflicts(arrival, inputLocks, conflicts));
+                    publishEvidence(arrival, run, spends.completeConflicts(arrival, inputLocks, conflicts));
             decision = batch.decide(annotation.reversal == null ? Outcome.CLAIMED : Outcome.CLAIM_VOIDED);
             annotation.claim = decision;
             addSpendEntry(arrival, decision, outcomeIds);
@@ -107,6 +103,9 @@ final class Settlement {
         }
         if (!areAllLive(inputLocks)) {
             return batch.decide(Outcome.LOCK_RECLAIMED);
+        }
+        for (int index = 0; index < inputLocks.size(); index++) {
+            spends.prefetchConsumption(inputLocks.get(index), spend.inputs().get(index), /* isFirst= */ true);
         }
         decision = batch.decide(creditPayee(arrival, annotation));
         spends.recordSettlement(arrival, inputLocks, decision);
@@ -166,37 +165,36 @@ final class Settlement {
     }
 
     /** Publishes evidence against, and returns, the operators that voted for the arrival and for a conflicting spend. */
-    private List<PublicKey> publishEvidence(Arrival arrival, List<SpendHistory.SpentRange> conflicts) {
-        Certificate second = loadBundle(arrival, arrival.logPosition()).get(arrival.index());
+    private List<PublicKey> publishEvidence(Arrival arrival, CommandRun run, List<SpendHistory.SpentRange> conflicts) {
+        Certificate second = run.getCertificates(networkId).get(arrival.index());
+        List<Evidence> found = new ArrayList<>();
+        DataNotLoaded.forEach(conflicts, conflict -> found.addAll(extractEvidence(run, second, conflict)));
+        DataNotLoaded.forEach(found, evidenceFeed::prefetchDecision);
         Set<PublicKey> equivocators = new LinkedHashSet<>();
-        for (SpendHistory.SpentRange conflict : conflicts) {
-            for (Evidence evidence : extractEvidence(arrival, second, conflict)) {
-                if (!evidenceFeed.publish(evidence).outcome().isRefusal()) {
-                    equivocators.add(evidence.operator());
-                }
+        for (Evidence evidence : found) {
+            if (!evidenceFeed.publish(evidence).outcome().isRefusal()) {
+                equivocators.add(evidence.operator());
             }
         }
         return List.copyOf(equivocators);
     }
 
-    private List<Evidence> extractEvidence(Arrival arrival, Certificate certificate, SpendHistory.SpentRange conflict) {
+    private List<Evidence> extractEvidence(CommandRun run, Certificate certificate, SpendHistory.SpentRange conflict) {
         if (conflict.isReleased()) {
             var command =
                     (Command.ReleaseCoins) Command.CODEC.decode(networkId, commandReader.apply(conflict.logPosition()));
             return Evidence.extract(
                     certificate, command.releases().get(conflict.bundleIndex()).statements());
         }
-        return Evidence.extract(loadBundle(arrival, conflict.logPosition()).get(conflict.bundleIndex()), certificate);
+        return Evidence.extract(loadBundle(run, conflict.logPosition()).get(conflict.bundleIndex()), certificate);
     }
 
-    /** The arrival's own command is not in the log yet. It will be, because a conflict changes the state. */
-    private List<Certificate> loadBundle(Arrival arrival, long logPosition) {
-        return bundlesByPosition.getOrLoad(
-                logPosition,
-                _ -> Command.SettleCertificates.readCertificates(
-                        networkId,
-                        logPosition == arrival.logPosition()
-                                ? arrival.command().encode()
-                                : commandReader.apply(logPosition)));
+    /** The command of {@code run} is not cached, because another takes its position if it is interrupted. */
+    private List<Certificate> loadBundle(CommandRun run, long logPosition) {
+        return logPosition == run.logPosition
+                ? run.getCertificates(networkId)
+                : bundlesByPosition.getOrLoad(
+                        logPosition,
+                        _ -> Command.SettleCertificates.readCertificates(networkId, commandReader.apply(logPosition)));
     }
 }

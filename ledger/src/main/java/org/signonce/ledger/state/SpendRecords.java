@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.protocol.Input;
@@ -230,6 +231,11 @@ final class SpendRecords {
         } else {
             spendHistory.prefetchInsertion(lock.historyCursor(), range.offset());
         }
+    }
+
+    /** Loads what consuming {@code ranges} in any order reads. */
+    void prefetchConsumption(LockEntry lock, List<Input> ranges) {
+        DataNotLoaded.forEach(ranges, range -> prefetchConsumption(lock, range, /* isFirst= */ false));
     }
 
     private static boolean isRightmost(LockEntry lock, Input range) {

@@ -51,6 +51,7 @@ public final class HistoryFile {
 
     private boolean isRepeatable;
     private long blockingLookupCount;
+    private long itemStartBytes;
 
     public HistoryFile(StreamStore store, MirroredLog log, HistoryExtent extent, IoQueue writes) {
         this.store = store;
@@ -124,13 +125,32 @@ public final class HistoryFile {
         try {
             return lookup.apply(store.callBlocking(current::loadMissedLookups));
         } catch (IOException | DataNotLoaded exception) {
-            throw new IllegalStateException("a command needs history that this node cannot read", exception);
+            if (getSizeBytes() != itemStartBytes) {
+                throw new IllegalStateException(
+                        "an item of a command must make its lookups before its first change", exception);
+            }
+            throw new DataNotLoaded();
         }
     }
 
-    /** Runs {@code change}, which cannot be repeated, so that a lookup blocks instead of throwing. */
+    /**
+     * Runs {@code change}, which is costly to interrupt, so that a lookup blocks on this node's copy. It throws {@link
+     * DataNotLoaded} only for history that must come from the peer.
+     */
     public <T> T runChange(Supplier<T> change) {
         return run(readSet, /* canRepeat= */ false, change);
+    }
+
+    /** Marks the start of an item of a command. The item can be repeated until it appends. */
+    public void startItem() {
+        itemStartBytes = getSizeBytes();
+    }
+
+    /** Frees what the computation in progress has loaded. */
+    public void clearReadSet() {
+        if (readSet != null) {
+            readSet.clear();
+        }
     }
 
     public ReadSet createReadSet() {

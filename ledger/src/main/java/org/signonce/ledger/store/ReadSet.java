@@ -48,6 +48,12 @@ public final class ReadSet implements HistorySource {
         });
     }
 
+    void clear() {
+        blobsByPointer.clear();
+        commandsByPosition.clear();
+        pointersByQuery.clear();
+    }
+
     int getBlobCount() {
         return blobsByPointer.size();
     }
