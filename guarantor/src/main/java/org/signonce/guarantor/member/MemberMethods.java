@@ -26,8 +26,12 @@ public final class MemberMethods {
             createMethod(113, "seal", Codec.of(ShardConfiguration::readFrom), MemberState.CODEC);
 
     /** Returns one page of records to a new member. */
-    public static final Method<LockPageRequest, LockPageResponse> READ_PAGE =
-            createMethod(114, "read_page", Codec.of(LockPageRequest::readFrom), Codec.of(LockPageResponse::readFrom));
+    public static final Method<LockPageRequest, LockPageResponse> READ_PAGE = createMethod(
+            129, "read_page_v2", Codec.of(LockPageRequest::readFrom), Codec.of(LockPageResponse::readFrom));
+
+    /** The same between a node before 0.4.0 and any other. The caller must repair the page. */
+    public static final Method<LockPageRequest, LockPageResponse> READ_UNREPAIRED_PAGE =
+            createMethod(114, "read_page", READ_PAGE.requestCodec(), READ_PAGE.responseCodec());
 
     /** Makes a new member copy records for a bounded time; the next call resumes the copy. */
     public static final Method<CopyRequest, CopyResponse> COPY =

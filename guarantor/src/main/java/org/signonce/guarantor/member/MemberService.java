@@ -1,5 +1,6 @@
 package org.signonce.guarantor.member;
 
+import java.util.List;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.map.ShardId;
@@ -37,7 +38,9 @@ public final class MemberService {
         network.register(MemberMethods.SETTLE, (_, request, responder) -> handleSettle(request, responder));
         network.register(MemberMethods.INSPECT, (_, shard, responder) -> responder.respond(replicas.getState(shard)));
         network.register(MemberMethods.SEAL, (_, shard, responder) -> responder.respond(replicas.seal(shard)));
-        network.register(MemberMethods.READ_PAGE, (_, request, responder) -> responder.respond(readPage(request)));
+        for (var method : List.of(MemberMethods.READ_PAGE, MemberMethods.READ_UNREPAIRED_PAGE)) {
+            network.register(method, (_, request, responder) -> responder.respond(readPage(request)));
+        }
         network.register(
                 MemberMethods.COPY,
                 (_, request, responder) -> replicas.getCopySessions().runStep(request, responder));

@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 import org.signonce.protocol.LockNumber;
@@ -26,6 +28,8 @@ final class ClosedLockSet {
         long maxFallbackTimeMillis;
         long sequence;
     }
+
+    private record PageChunk(long id, long fallbackTimeMillis, RoaringBitmap bits) {}
 
     private final LockSegment.Context context;
     private final Long2ObjectOpenHashMap<Chunk> chunksById = new Long2ObjectOpenHashMap<>();
@@ -55,18 +59,36 @@ final class ClosedLockSet {
     }
 
     /** Adds the chunks that {@link #writeChunks} encoded. */
-    void addChunks(ByteReader reader) {
-        while (reader.getRemaining() > 0) {
-            long chunkId = reader.readVarint();
-            long fallbackTimeMillis = reader.readVarint();
-            RoaringBitmap added = new RoaringBitmap();
-            try {
-                added.deserialize(ByteBuffer.wrap(reader.readBytes("closed lock bitmap", reader.getRemaining())));
-            } catch (IOException exception) {
-                throw new DecodeException("invalid bitmap in chunk %d: %s".formatted(chunkId, exception));
-            }
-            updateChunk(chunkId, fallbackTimeMillis, bits -> bits.or(added));
+    void addChunks(byte[] content) {
+        for (PageChunk added : readChunks(content)) {
+            updateChunk(added.id(), added.fallbackTimeMillis(), bits -> bits.or(added.bits()));
         }
+    }
+
+    /** Returns whether this set has every number of the chunks that {@link #writeChunks} encoded, for at least as long. */
+    boolean containsChunks(byte[] content) {
+        return readChunks(content).stream().allMatch(expected -> {
+            Chunk chunk = chunksById.get(expected.id());
+            return chunk != null
+                    && chunk.maxFallbackTimeMillis >= expected.fallbackTimeMillis()
+                    && chunk.bits.contains(expected.bits());
+        });
+    }
+
+    private List<PageChunk> readChunks(byte[] content) {
+        ByteReader reader = new ByteReader(context.networkId, content);
+        List<PageChunk> chunks = new ArrayList<>();
+        while (reader.getRemaining() > 0) {
+            var chunk = new PageChunk(reader.readVarint(), reader.readVarint(), new RoaringBitmap());
+            try {
+                chunk.bits()
+                        .deserialize(ByteBuffer.wrap(reader.readBytes("closed lock bitmap", reader.getRemaining())));
+            } catch (IOException exception) {
+                throw new DecodeException("invalid bitmap in chunk %d: %s".formatted(chunk.id(), exception));
+            }
+            chunks.add(chunk);
+        }
+        return chunks;
     }
 
     /**

@@ -20,14 +20,14 @@ import org.signonce.protocol.crypto.NetworkId;
  */
 final class LockSegment {
     /** Decoding this many records costs less than a signature check. */
-    private static final int MAX_ENCODED_RECORDS = 256;
+    static final int MAX_ENCODED_RECORDS = 256;
     /** The ledger is asked again about an unsettled record after a quarter of its age, and at least this often. */
     private static final long MAX_RETRY_SECONDS = 600;
 
     /** An old record waits this long for the newer ones of its lock, so that one query settles them all. */
     private static final long MAX_GROUPING_SECONDS = 20;
 
-    private static final int MIN_BUSY_RECORDS = 4_096;
+    static final int MIN_BUSY_RECORDS = 4_096;
     /** A shorter value has room for another exact record. Even the largest value fits in one block of the pool. */
     private static final int MAX_APPENDABLE_BYTES = LockState.MAX_EXACT_RECORDS * LockValue.MIN_RECORD_BYTES;
 
@@ -128,39 +128,51 @@ final class LockSegment {
         return slot;
     }
 
-    /** Adds a lock by union. {@code reader} reads {@code page} and is past the key that {@link #writeLock} wrote. */
-    void addLock(LockKey key, ByteReader reader, byte[] page) {
-        long fallbackTimeMillis = reader.readVarint();
-        long nextOffset = reader.readVarint();
-        long amount = reader.readVarint();
-        int length = reader.readBoundedInt("lock value length", reader.getRemaining());
-        int offset = reader.getPosition();
-        reader.skip(length);
-        LockState.writeInterval(context.writer.reset(), nextOffset - amount, nextOffset);
-        boolean addsInterval =
-                Arrays.equals(context.writer.getBuffer(), 0, context.writer.size(), page, offset, offset + length);
-        int slot = slots.findSlot(key);
+    /** Adds a lock by union. */
+    void addLock(PageLock lock) {
+        boolean addsInterval = isInterval(lock);
+        int slot = slots.findSlot(lock.key());
         if (slot == SlotArray.ABSENT) {
-            slot = slots.addSlot(key);
+            slot = slots.addSlot(lock.key());
             if (!addsInterval) {
-                slots.setValue(slot, page, offset, length);
+                slots.setValue(slot, lock.array(), lock.offset(), lock.length());
             }
-            recordChange(slot, nextOffset, amount);
-        } else if (addsInterval && isInterval(slot) && getIntervalStart(slot) == nextOffset - amount) {
-            if (nextOffset > slots.getNextOffset(slot)) {
-                recordChange(slot, nextOffset, amount);
-            }
-        } else if (!slots.hasValue(slot, page, offset, length)) {
-            LockValue.readState(new ByteReader(context.networkId, page, offset, length), context.importedState);
+            recordChange(slot, lock.nextOffset(), lock.coveredAmount());
+        } else if (!hasSameValue(slot, lock)) {
+            LockState imported = lock.readState(context.networkId, context.importedState);
             applyChange(slot, decodeState(slot), state -> {
-                boolean added = state.addAll(context.importedState);
+                boolean added = state.addAll(imported);
                 return state.enforceLimits() || added;
             });
         }
-        raiseFallbackTime(slot, fallbackTimeMillis);
+        raiseFallbackTime(slot, lock.fallbackTimeMillis());
         if (!addsInterval) {
             schedule.addSlot(slot, 0);
         }
+    }
+
+    /** Returns whether the stored lock refuses every spend that {@code lock} refuses, for at least as long. */
+    boolean containsLock(PageLock lock) {
+        int slot = slots.findSlot(lock.key());
+        return slot != SlotArray.ABSENT
+                && slots.getFallbackTimeMillis(slot) >= lock.fallbackTimeMillis()
+                && (hasSameValue(slot, lock)
+                        || decodeState(slot).containsAll(lock.readState(context.networkId, context.importedState)));
+    }
+
+    private boolean hasSameValue(int slot, PageLock lock) {
+        return slots.getNextOffset(slot) == lock.nextOffset()
+                && slots.getCoveredAmount(slot) == lock.coveredAmount()
+                && (isInterval(slot)
+                        ? isInterval(lock)
+                        : slots.hasValue(slot, lock.array(), lock.offset(), lock.length()));
+    }
+
+    private boolean isInterval(PageLock lock) {
+        ByteWriter interval = context.writer.reset();
+        LockState.writeInterval(interval, lock.nextOffset() - lock.coveredAmount(), lock.nextOffset());
+        return Arrays.equals(
+                interval.getBuffer(), 0, interval.size(), lock.array(), lock.offset(), lock.offset() + lock.length());
     }
 
     /** Encodes a lock whose value is empty. */
@@ -176,19 +188,21 @@ final class LockSegment {
         return slots.getNextOffset(slot) - slots.getCoveredAmount(slot);
     }
 
-    /** Writes the key, fallback time, next offset, covered amount and length-prefixed value of {@code slot}. */
-    void writeLock(int slot, ByteWriter output) {
-        slots.getKey(slot).writeTo(output);
-        output.writeVarint(slots.getFallbackTimeMillis(slot))
-                .writeVarint(slots.getNextOffset(slot))
-                .writeVarint(slots.getCoveredAmount(slot));
-        int length = slots.getValueLength(slot);
-        if (length == 0) {
-            writeState(slot, context.writer.reset());
-            output.writeVarint(context.writer.size()).writeRaw(context.writer.getBuffer(), 0, context.writer.size());
-        } else {
-            output.writeVarint(length).writeRaw(slots.getValueArray(slot), slots.getValueOffset(slot), length);
+    /** Returns the lock of {@code slot}. It is valid until the next call on any segment of the table. */
+    PageLock exportLock(int slot) {
+        ByteWriter writer = context.writer.reset();
+        boolean isEncoded = slots.getValueLength(slot) > 0;
+        if (!isEncoded) {
+            writeState(slot, writer);
         }
+        return new PageLock(
+                slots.getKey(slot),
+                slots.getFallbackTimeMillis(slot),
+                slots.getNextOffset(slot),
+                slots.getCoveredAmount(slot),
+                isEncoded ? slots.getValueArray(slot) : writer.getBuffer(),
+                isEncoded ? slots.getValueOffset(slot) : 0,
+                isEncoded ? slots.getValueLength(slot) : writer.size());
     }
 
     /** Returns {@code summary} plus the locks of {@code range} that are at or above its floor. */
@@ -293,7 +307,7 @@ final class LockSegment {
     /** Applies {@code change}, which returns whether it changed {@code state}. */
     private void applyChange(int slot, LockState state, Predicate<LockState> change) {
         if (change.test(state)) {
-            if (slots.getValueLength(slot) > 0 || state.getRecordCount() <= MAX_ENCODED_RECORDS) {
+            if (!decodedStates.containsKey(slot) || state.getRecordCount() <= MAX_ENCODED_RECORDS) {
                 decodedStates.remove(slot);
                 context.writer.reset();
                 if (state.getRecordCount() > 0 || state.getIntervalCount() > 1) {

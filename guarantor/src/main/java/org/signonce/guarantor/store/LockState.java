@@ -183,6 +183,29 @@ public final class LockState {
         return changed;
     }
 
+    /** Returns whether this state has each record of {@code other} with its mark, or an interval over it, and each interval. */
+    boolean containsAll(LockState other) {
+        for (int index = 0; index < other.getIntervalCount(); index++) {
+            if (!intervals.contains(other.intervals.getStart(index), other.intervals.getEnd(index))) {
+                return false;
+            }
+        }
+        for (int index = 0; index < other.recordCount; index++) {
+            long start = other.get(index, START);
+            long end = other.get(index, END);
+            int ownIndex = findRecord(start, end, other.getSpendId(index));
+            if (ownIndex < 0 ? !intervals.contains(start, end) : get(ownIndex, MARK) < other.get(index, MARK)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Absorbs every record and gap below the highest interval, and returns whether the state changed. */
+    boolean extendHighestIntervalToZero() {
+        return getIntervalCount() > 0 && addInterval(0, intervals.getHighestEnd());
+    }
+
     /** Returns how many records are not recent, so that only an unsettled spend needs them. */
     int countOldRecords(long nowSeconds) {
         int recentCount = 0;

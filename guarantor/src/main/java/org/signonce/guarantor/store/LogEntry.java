@@ -84,7 +84,9 @@ public sealed interface LogEntry extends Encodable {
 
     /** The encoded states of some locks. */
     record Locks(long floorMillis, int lockCount, byte[] content) implements Page {
-        private static final int TAG = 2;
+        private static final int TAG = 7;
+        /** The tag of the same encoding before 0.4.0. Such a page needs {@link PageRepair}. */
+        private static final int UNREPAIRED_TAG = 2;
 
         @Override
         public void writeTo(ByteWriter writer) {
@@ -173,6 +175,7 @@ public sealed interface LogEntry extends Encodable {
         return switch (tag) {
             case Spends.TAG -> Spends.readFrom(reader);
             case Locks.TAG -> Page.readFrom(reader);
+            case Locks.UNREPAIRED_TAG -> PageRepair.repairPage(reader.getNetworkId(), Page.readFrom(reader));
             case Settlements.TAG -> Settlements.readFrom(reader);
             case Install.TAG -> new Install(InstallRecord.readFrom(reader));
             case Deletion.TAG -> new Deletion(KeyRange.readFrom(reader));

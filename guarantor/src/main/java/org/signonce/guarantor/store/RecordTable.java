@@ -14,7 +14,6 @@ import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.guarantor.RecordedRange;
-import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -56,6 +55,10 @@ public final class RecordTable {
     public RecordTable(NetworkId networkId, long hashSeed) {
         context = new LockSegment.Context(networkId, hashSeed);
         closedLocks = new ClosedLockSet(context);
+    }
+
+    public NetworkId getNetworkId() {
+        return context.networkId;
     }
 
     /** Returns the sequence number of the latest change. */
@@ -201,16 +204,24 @@ public final class RecordTable {
 
     /** Adds a page by union. */
     public void addLocks(LogEntry.Page page) {
-        ByteReader reader = new ByteReader(context.networkId, page.content());
         switch (page) {
-            case LogEntry.ClosedLocks _ -> closedLocks.addChunks(reader);
-            case LogEntry.Locks _ -> {
-                for (int count = 0; count < page.lockCount(); count++) {
-                    LockKey key = LockKey.readFrom(reader);
-                    getOrCreateSegment(key).addLock(key, reader, page.content());
-                }
-            }
+            case LogEntry.ClosedLocks _ -> closedLocks.addChunks(page.content());
+            case LogEntry.Locks locks ->
+                PageLock.listLocks(context.networkId, locks)
+                        .forEach(lock -> getOrCreateSegment(lock.key()).addLock(lock));
         }
+    }
+
+    /** Returns whether the stored form of this table refuses every spend that {@code page} refuses. */
+    public boolean containsPage(LogEntry.Page page) {
+        return switch (page) {
+            case LogEntry.ClosedLocks _ -> closedLocks.containsChunks(page.content());
+            case LogEntry.Locks locks ->
+                PageLock.listLocks(context.networkId, locks).stream().allMatch(lock -> {
+                    LockSegment segment = segmentsById.get(lock.key().partitionKey() >>> SEGMENT_KEY_BITS);
+                    return segment != null && segment.containsLock(lock);
+                });
+        };
     }
 
     public void applySettlements(LogEntry.Settlements settlements) {
@@ -262,7 +273,7 @@ public final class RecordTable {
                             new ScanCursor(segmentId, slot));
                 }
                 if (slots.getSequence(slot) > afterSequence && slots.isInRange(slot, range)) {
-                    segment.writeLock(slot, output);
+                    segment.exportLock(slot).writeTo(output);
                     lockCount++;
                 }
             }

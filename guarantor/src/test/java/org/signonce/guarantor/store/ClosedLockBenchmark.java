@@ -3,7 +3,6 @@ package org.signonce.guarantor.store;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.signonce.protocol.LockNumber;
-import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -63,7 +62,7 @@ public final class ClosedLockBenchmark {
         long copiedBytes = 0;
         for (long chunkId = 0; chunkId >= 0; copiedBytes += page.size()) {
             chunkId = set.writeChunks(chunkId, 0, 1 << 20, page.reset());
-            copy.addChunks(new ByteReader(NETWORK_ID, page.toByteArray()));
+            copy.addChunks(page.toByteArray());
         }
         System.out.printf("copy: %d locks in %d MiB%n", copy.getSize(), copiedBytes >> 20);
     }

@@ -34,10 +34,11 @@ class LogEntryTest {
         RecordTable table = new RecordTable(NETWORK_ID, 0);
         table.addSpend(SPEND, 3);
         String stateHex = "00000000" + "090a03" + SPEND_ID_HEX;
+        String pageHex = "02013c" + LOCK_KEY_HEX + "08130a27" + stateHex;
 
         assertEncoding(
-                table.readPage(KeyRange.ALL, 0, ScanCursor.START, 1_000, 2).locks(),
-                "0102" + "02013c" + LOCK_KEY_HEX + "08130a27" + stateHex);
+                table.readPage(KeyRange.ALL, 0, ScanCursor.START, 1_000, 2).locks(), "0107" + pageHex);
+        assertThat(encodeEntry(decodeEntry("0102" + pageHex))).isEqualTo("0107" + pageHex);
     }
 
     @Test

@@ -1,0 +1,45 @@
+package org.signonce.guarantor.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.NetworkId;
+
+/** One lock of a page. Its {@link LockValue} is {@code length} bytes of {@code array}, from {@code offset} on. */
+record PageLock(
+        LockKey key, long fallbackTimeMillis, long nextOffset, long coveredAmount, byte[] array, int offset, int length)
+        implements Encodable {
+    static List<PageLock> listLocks(NetworkId networkId, LogEntry.Locks page) {
+        ByteReader reader = new ByteReader(networkId, page.content());
+        List<PageLock> locks = new ArrayList<>();
+        while (locks.size() < page.lockCount()) {
+            LockKey key = LockKey.readFrom(reader);
+            long fallbackTimeMillis = reader.readVarint();
+            long nextOffset = reader.readVarint();
+            long coveredAmount = reader.readVarint();
+            int length = reader.readBoundedInt("lock value length", reader.getRemaining());
+            locks.add(new PageLock(
+                    key, fallbackTimeMillis, nextOffset, coveredAmount, page.content(), reader.getPosition(), length));
+            reader.skip(length);
+        }
+        return locks;
+    }
+
+    /** Replaces {@code state} by this lock's, and returns it. */
+    LockState readState(NetworkId networkId, LockState state) {
+        LockValue.readState(new ByteReader(networkId, array, offset, length), state);
+        return state;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        key.writeTo(writer);
+        writer.writeVarint(fallbackTimeMillis)
+                .writeVarint(nextOffset)
+                .writeVarint(coveredAmount)
+                .writeVarint(length)
+                .writeRaw(array, offset, length);
+    }
+}

@@ -1,0 +1,273 @@
+package org.signonce.guarantor.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.LockNumber;
+import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.Statement;
+import org.signonce.protocol.crypto.Hash;
+
+/**
+ * Compares the tables of three nodes with a map from each signed coin to its spend, through random votes, marks,
+ * statements, settlements, closures, checkpoints, restarts, splits, merges and moves.
+ */
+class RecordTableDifferentialTest {
+    private static final long FALLBACK_TIME_MILLIS = 1L << 40;
+    private static final int STEP_COUNT = 250;
+    /** The first boundary is inside a segment, and the second between two. */
+    private static final long[] SHARD_BOUNDS = {0, 2, 1L << SlotArray.KEY_BITS, PartitionKey.LIMIT};
+
+    private static final int[] LARGE_THRESHOLDS = {
+        LockState.MAX_INTERVALS, LockState.MAX_RECENT_RECORDS, LockSegment.MIN_BUSY_RECORDS, LockState.MAX_EXACT_RECORDS
+    };
+
+    private static final class ExpectedLock {
+        final Map<Long, Hash> spendIdsByCoin = new HashMap<>();
+        final List<SpendRecord> signedSpends = new ArrayList<>();
+        LockKey key;
+        long number;
+        long nextOffset;
+    }
+
+    private final List<ExpectedLock> locks = new ArrayList<>();
+    private final Set<Hash> markedSpendIds = new HashSet<>();
+    private final LoggedTable[] primariesByShard = new LoggedTable[SHARD_BOUNDS.length - 1];
+    private List<LoggedTable> nodes;
+    private SplittableRandom random;
+    private int largeThreshold;
+    private int pageBytes;
+    private long nowSeconds = 1_000_000;
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("signonce.seedCount", 120));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsEverySignedCoin(long seed) {
+        random = new SplittableRandom(seed);
+        largeThreshold = seed % 10 == 0 ? LARGE_THRESHOLDS[(int) (seed / 10 % 4)] : LockSegment.MAX_ENCODED_RECORDS;
+        pageBytes = 1 << random.nextInt(18);
+        nodes = Stream.generate(() -> new LoggedTable(random)).limit(3).toList();
+        for (int shard = 0; shard < primariesByShard.length; shard++) {
+            primariesByShard[shard] = nodes.getFirst();
+            addLock();
+        }
+        for (int step = 0; step < STEP_COUNT; step++) {
+            switch (random.nextInt(12)) {
+                case 0 -> moveShards();
+                case 1 -> {
+                    chooseElement(nodes).restart();
+                    checkPrimaries();
+                }
+                case 2, 3, 4 -> nodes.forEach(node -> node.writeCheckpointPage(pageBytes));
+                default -> changeLock();
+            }
+        }
+        checkPrimaries();
+    }
+
+    private void changeLock() {
+        ExpectedLock lock = chooseElement(locks);
+        int choice = random.nextInt(100);
+        if (choice < 45) {
+            requestVotes(lock);
+        } else if (choice < 55) {
+            repeatVote(lock);
+        } else if (choice < 62) {
+            requestStatement(lock);
+        } else if (choice < 93) {
+            nowSeconds += random.nextInt(-10, 120);
+            long start = random.nextBoolean() ? 0 : random.nextLong(lock.nextOffset + 1);
+            long end = random.nextBoolean() ? Long.MAX_VALUE : start + random.nextInt(1, 1_000);
+            settleLock(lock, new LockSettlement.Spent(lock.key, IntervalSet.ofBounds(start, end)));
+        } else if (choice < 99) {
+            getPrimary(lock).getTable().coalesceLock(lock.key, IntervalSet.EMPTY, nowSeconds, chooseCount());
+        } else {
+            settleLock(lock, new LockSettlement.Closed(lock.key, FALLBACK_TIME_MILLIS, List.of(lock.number)));
+            addLock();
+        }
+    }
+
+    private void addLock() {
+        var lock = new ExpectedLock();
+        long partitionKey = SHARD_BOUNDS[random.nextInt(primariesByShard.length)] + random.nextInt(2);
+        lock.key = new LockKey(partitionKey, random.nextLong(), random.nextLong());
+        lock.number = LockNumber.of(1, locks.size());
+        locks.add(lock);
+    }
+
+    private int chooseCount() {
+        int choice = random.nextInt(30);
+        int threshold = choice == 0 ? largeThreshold : choice < 9 ? LockSegment.MAX_ENCODED_RECORDS : 2;
+        return (choice == 29 ? RecordTable.PROTECTED_RECORDS : threshold) + random.nextInt(-1, 2);
+    }
+
+    private void requestVotes(ExpectedLock lock) {
+        long offset = random.nextInt(4) == 0 ? random.nextLong(lock.nextOffset + 1) : lock.nextOffset;
+        int gap = random.nextInt(2);
+        boolean isMarked = random.nextInt(8) == 0;
+        List<SpendRecord> spends = new ArrayList<>();
+        for (int count = chooseCount(); count > 0; count--) {
+            SpendRecord.Range range = createRange(lock, offset + gap, random.nextInt(1, 3));
+            spends.add(new SpendRecord(Hash.createRandom(random), List.of(range), isMarked));
+            offset = range.end();
+        }
+        voteFor(lock, spends);
+    }
+
+    private void repeatVote(ExpectedLock lock) {
+        if (!lock.signedSpends.isEmpty()) {
+            SpendRecord spend = chooseElement(lock.signedSpends);
+            if (!spend.spendId().equals(Statement.RELEASED)) {
+                voteFor(lock, List.of(new SpendRecord(spend.spendId(), spend.ranges(), random.nextBoolean())));
+            }
+        }
+    }
+
+    private void voteFor(ExpectedLock lock, List<SpendRecord> disjointSpends) {
+        RecordTable table = getPrimary(lock).getTable();
+        List<SpendRecord> votedSpends = new ArrayList<>();
+        for (SpendRecord spend : table.isClosed(lock.number) ? List.<SpendRecord>of() : disjointSpends) {
+            SpendRecord.Range range = spend.ranges().getFirst();
+            if (table.findConflictingLock(range, spend.spendId()) != null) {
+                assertThat(range.start()).as("start of a refused range").isLessThan(lock.nextOffset);
+            } else if (spend.isMarked()) {
+                markedSpendIds.add(spend.spendId());
+                votedSpends.add(spend);
+            } else if (!ReversalMarks.isMarked(table, spend)) {
+                votedSpends.add(spend);
+            }
+        }
+        signSpends(lock, votedSpends);
+    }
+
+    private void requestStatement(ExpectedLock lock) {
+        RecordTable table = getPrimary(lock).getTable();
+        if (!table.isClosed(lock.number)) {
+            SpendRecord.Range range = createRange(lock, random.nextLong(lock.nextOffset + 1), random.nextInt(1, 100));
+            signSpends(
+                    lock,
+                    ReleasedRecords.listEntries(table, range).stream()
+                            .map(entry -> ReleasedRecords.createRecord(range, entry, false))
+                            .toList());
+        }
+    }
+
+    private void signSpends(ExpectedLock lock, List<SpendRecord> spends) {
+        getPrimary(lock).write(new LogEntry.Spends(0, nowSeconds, spends));
+        for (SpendRecord spend : spends) {
+            SpendRecord.Range range = spend.ranges().getFirst();
+            for (long coin = range.start(); coin < range.end(); coin++) {
+                if (!lock.spendIdsByCoin
+                        .computeIfAbsent(coin, _ -> spend.spendId())
+                        .equals(spend.spendId())) {
+                    throw new AssertionError("coin %d of %s is signed twice".formatted(coin, lock.key));
+                }
+            }
+            lock.signedSpends.add(spend);
+            lock.nextOffset = Math.max(lock.nextOffset, range.end());
+        }
+    }
+
+    private void settleLock(ExpectedLock lock, LockSettlement settlement) {
+        getPrimary(lock).write(new LogEntry.Settlements(nowSeconds, List.of(settlement)));
+    }
+
+    /** Gives some adjacent shards to one node, which is a split, a merge or a move. The locks change during the copy. */
+    private void moveShards() {
+        LoggedTable target = chooseElement(nodes);
+        int firstShard = random.nextInt(primariesByShard.length);
+        int lastShard = random.nextInt(firstShard, primariesByShard.length);
+        for (int shard = firstShard; shard <= lastShard; shard++) {
+            LoggedTable source = primariesByShard[shard];
+            if (!source.equals(target)) {
+                var range = new KeyRange(SHARD_BOUNDS[shard], SHARD_BOUNDS[shard + 1]);
+                long sequence = source.getTable().getSequence();
+                copyPass(source, target, range, 0, this::changeLock);
+                copyPass(source, target, range, sequence, () -> {});
+                primariesByShard[shard] = target;
+                if (random.nextBoolean()) {
+                    source.write(new LogEntry.Deletion(range));
+                }
+            }
+        }
+        checkPrimaries();
+    }
+
+    private void copyPass(LoggedTable source, LoggedTable target, KeyRange range, long afterSequence, Runnable onPage) {
+        for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+            LockPage page = source.getTable().readPage(range, afterSequence, cursor, pageBytes, 0);
+            target.write(page.locks());
+            assertThat(target.getTable().containsPage(page.locks())).isTrue();
+            cursor = page.next();
+            onPage.run();
+        }
+    }
+
+    /** Reads a copy of each table, because a lookup changes how a lock is stored. */
+    private void checkPrimaries() {
+        for (LoggedTable node : nodes) {
+            var copy = new LoggedTable(random);
+            copyPass(node, copy, KeyRange.ALL, 0, () -> {});
+            long coveredAmount = 0;
+            for (ExpectedLock lock : locks) {
+                LockState state = copy.getTable().findLock(lock.key);
+                coveredAmount += state == null ? 0 : state.getCoveredAmount();
+                if (getPrimary(lock).equals(node) && !copy.getTable().isClosed(lock.number)) {
+                    assertThat(lock.signedSpends.stream()
+                                    .filter(spend -> !isRecorded(state, spend))
+                                    .findFirst())
+                            .as("a signed spend that the primary has lost")
+                            .isEmpty();
+                }
+            }
+            assertThat(node.getTable().summarize(KeyRange.ALL, 0).coveredAmount())
+                    .isEqualTo(coveredAmount);
+        }
+    }
+
+    /** Returns whether {@code state} has the exact record of {@code spend} with its mark, or intervals over its coins. */
+    private boolean isRecorded(LockState state, SpendRecord spend) {
+        if (state == null) {
+            return false;
+        }
+        SpendRecord.Range range = spend.ranges().getFirst();
+        if (state.findOverlappingSpend(range.start(), range.end()) == null) {
+            return LongStream.range(range.start(), range.end())
+                    .allMatch(coin -> state.conflictsWith(coin, coin + 1, spend.spendId()));
+        }
+        return !state.conflictsWith(range.start(), range.end(), spend.spendId())
+                && state.isMarked(range.start(), range.end(), spend.spendId())
+                        == markedSpendIds.contains(spend.spendId());
+    }
+
+    private LoggedTable getPrimary(ExpectedLock lock) {
+        int shard = 0;
+        while (lock.key.partitionKey() >= SHARD_BOUNDS[shard + 1]) {
+            shard++;
+        }
+        return primariesByShard[shard];
+    }
+
+    private static SpendRecord.Range createRange(ExpectedLock lock, long start, long amount) {
+        return new SpendRecord.Range(lock.key, FALLBACK_TIME_MILLIS, start, start + amount);
+    }
+
+    private <T> T chooseElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}
