@@ -72,6 +72,9 @@ record ApiError(
         if (failure.code() == ErrorCode.FAILED_PRECONDITION) {
             return new ApiError(409, "payment_id_ambiguous", failure.message(), "id", false);
         }
+        if (failure.code() == ErrorCode.UNAUTHENTICATED) {
+            return UNAUTHENTICATED;
+        }
         return failure.code() == ErrorCode.NOT_FOUND ? PAYMENT_NOT_FOUND : ofLedgerFailure(failure);
     }
 
@@ -81,6 +84,9 @@ record ApiError(
     }
 
     static ApiError ofRefusal(RefusalCode refusal) {
+        if (refusal == RefusalCode.UNAUTHENTICATED) {
+            return UNAUTHENTICATED;
+        }
         int status = switch (refusal) {
             case NOT_SETTLED, REVERSAL_KEY_UNREGISTERED, REFUND_LIMIT_EXCEEDED, REFUND_ID_REUSED, INSUFFICIENT_FUNDS ->
                 409;

@@ -1,12 +1,12 @@
 package org.signonce.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.client.ledger.PaymentHistory;
@@ -22,8 +22,8 @@ import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.RefundIds;
 import org.signonce.protocol.api.ledger.SpendDetails;
-import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -31,7 +31,6 @@ import org.signonce.runtime.rpc.CallResult;
 
 /** Looks up, reverses and refunds single payments. */
 final class SettlementHandlers {
-    private static final Domain REFUND_ID_DOMAIN = new Domain("gateway/refund-id");
     private static final ApiError REFERENCE_EXISTS = new ApiError(
             409,
             "order_reference_exists",
@@ -174,18 +173,34 @@ final class SettlementHandlers {
         Parameters fields = request.parseBody(List.of("refund_id", "amount"));
         String refundId = fields.getText("refund_id");
         long amount = fields.getAmount();
-        long nonce = networkId
-                .hash(REFUND_ID_DOMAIN, refundId.getBytes(StandardCharsets.UTF_8))
-                .word0();
-        var note = new Operation.AddNote(merchant, MerchantNotes.createRefundSubject(nonce), refundId);
-        return resolvePayment(request, (exchange, spend, _) -> {
-            var refund = new RefundRequest(request.credential(), spend, nonce, amount);
-            notes.storeNote(
-                    exchange,
-                    note,
-                    ApiError.ofRefusal(RefusalCode.REFUND_ID_REUSED),
-                    () -> submitRefund(exchange, refundId, refund));
-        });
+        return resolvePayment(
+                request,
+                (exchange, spend, _) -> resolveNonce(exchange, spend, refundId, nonce -> {
+                    var refund = new RefundRequest(request.credential(), spend, nonce, amount);
+                    notes.storeNote(
+                            exchange,
+                            new Operation.AddNote(merchant, MerchantNotes.createRefundSubject(nonce), refundId),
+                            ApiError.ofRefusal(RefusalCode.REFUND_ID_REUSED),
+                            () -> submitRefund(exchange, refundId, refund));
+                }));
+    }
+
+    /** A number is sent as such only to a partition that also finds an earlier refund under the hash of its text. */
+    private void resolveNonce(Exchange exchange, Spend spend, String refundId, LongConsumer callback) {
+        long hash = RefundIds.hashText(networkId, refundId);
+        Long number = RefundIds.parseNumber(refundId);
+        if (number == null) {
+            callback.accept(hash);
+            return;
+        }
+        int partition = notes.ledger().getRouting().getSpendPartition(spend);
+        notes.ledger()
+                .getPolicy(
+                        partition,
+                        AccountHandlers.forwardFailure(
+                                exchange,
+                                policy -> callback.accept(
+                                        policy.rulesVersion() >= RefundIds.ALIAS_RULES_VERSION ? number : hash)));
     }
 
     private void submitRefund(Exchange exchange, String refundId, RefundRequest refund) {
