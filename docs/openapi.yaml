@@ -106,6 +106,7 @@ paths:
       description: |
         Needs the merchant's key. Requests with equal `id` and `refund_id` take effect once, and must have equal `amount`.
         After the reversal window, a refund that the available balance does not cover fails with `insufficient_funds`.
+        It stays refused; after adding funds, use a new `refund_id`.
       parameters:
         - $ref: "#/components/parameters/Id"
       requestBody:

@@ -215,9 +215,9 @@ class ActivationTest {
             ledger.simulation.runFor(Duration.ofMillis(random.nextInt(700)));
             Operation payback =
                     step % 2 == 0 ? new Operation.Reverse(payment.spend()) : new Operation.Refund(payment.spend(), 10);
-            SignedOperation signed = ledger.client.signOperation(payback, merchant);
+
             // A payment of the last batch of version 1 has no reserve, so its refund has to wait for its credit.
-            while (ledger.submit(signed).outcome() == Outcome.INSUFFICIENT_FUNDS) {
+            while (ledger.submit(payback, merchant).outcome() == Outcome.INSUFFICIENT_FUNDS) {
                 ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
             }
         }

@@ -193,10 +193,12 @@ class LedgerReversalTest {
         assertThat(refundWithNonce(1, 101, merchant).outcome()).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
         assertRefunds(0, 0, 0);
         ledger.submit(new Operation.Issue(merchant.getPublicKey(), 1), ledger.keys.issuerKey);
-        Decision refund = refundWithNonce(1, 101, merchant);
+        ledger.restartAll();
+        assertThat(refundWithNonce(1, 101, merchant).outcome()).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+        Decision refund = refundWithNonce(2, 101, merchant);
 
         assertThat(refund.outcome()).isEqualTo(Outcome.APPLIED);
-        assertThat(refundWithNonce(1, 101, merchant)).isEqualTo(refund);
+        assertThat(refundWithNonce(2, 101, merchant)).isEqualTo(refund);
         assertThat(withdraw(1)).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
         assertRefunds(0, 101, 0);
         ledger.restartAll();

@@ -33,7 +33,8 @@ public enum RefusalCode implements Encodable {
     REFUND_LIMIT_EXCEEDED(22, false, "the refunds would exceed what the payment has paid"),
     REVERSAL_KEY_UNREGISTERED(23, true, "the merchant has not registered its acquirer's reversal key"),
     REFUND_ID_REUSED(24, false, "an earlier refund of this payment has the same ID and another amount"),
-    INSUFFICIENT_FUNDS(25, false, "the merchant's available balance does not cover the refund"),
+    INSUFFICIENT_FUNDS(
+            25, false, "the merchant's available balance did not cover the refund; add funds, and use a new refund ID"),
     REVERSAL_NOT_FINAL(26, true, "the ledger has recorded the reversal, but too few guarantors have");
 
     private static final @Nullable RefusalCode[] BY_ID = new RefusalCode[256];

@@ -144,11 +144,13 @@ class BackOfficeTest {
                 file,
                 "\uFEFFName;Amount;Recipient\r\n\"A; B\";70;%s\r\n;;\r\nC; 30 ;%s"
                         .formatted(first.toChecksummedHex(), second.toChecksummedHex()));
+        Object[] unfunded = {"payout", "--key-file", keyFile, "--payout-id", "week 0", "--file", file};
         CLUSTER.issueFunds(merchant.key.getPublicKey(), 99);
-        assertThat(runCommand(command).stderr())
+        assertThat(runCommand(unfunded).stderr())
                 .contains("nothing was paid: the payout needs 100, and 99 is available");
 
         CLUSTER.issueFunds(merchant.key.getPublicKey(), 11);
+        assertThat(runCommand(unfunded).stderr()).contains("This payout_id stays refused");
         assertThat(runCommand(command).requireSuccess().stdout()).contains("Paid 100 to 2");
         assertThat(runCommand(command).requireSuccess().stdout()).contains("nothing was paid twice");
 

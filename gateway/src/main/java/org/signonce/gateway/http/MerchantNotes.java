@@ -22,11 +22,10 @@ import org.signonce.protocol.crypto.PublicKey;
 record MerchantNotes(LedgerClient ledger, SettlementService settlements) {
     static final String ORDER_REFERENCE = "order_reference";
 
-    /** The first word of a subject. The ledger hashes subjects, so they need only be distinct. */
+    /** The first word of a subject. The ledger hashes subjects, so they need only be distinct. Payouts use 3. */
     private static final int TAP_TAG = 1;
 
     private static final int REFUND_TAG = 2;
-    private static final int PAYOUT_TAG = 3;
 
     /** The notes that one page needs. */
     record Texts(Map<Hash, String> textsBySubject) {
@@ -49,10 +48,6 @@ record MerchantNotes(LedgerClient ledger, SettlementService settlements) {
 
     static Hash createRefundSubject(long nonce) {
         return new Hash(REFUND_TAG, nonce, 0, 0);
-    }
-
-    static Hash createPayoutSubject(long nonce) {
-        return new Hash(PAYOUT_TAG, nonce, 0, 0);
     }
 
     /** Runs {@code onStored} once {@code note} is durable, or sends an error: {@code conflict} if another text is stored. */

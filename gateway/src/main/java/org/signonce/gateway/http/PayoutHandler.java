@@ -13,10 +13,9 @@ import org.signonce.protocol.api.gateway.PayoutTransfers;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
-import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
-import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -25,7 +24,8 @@ import org.signonce.runtime.Environment;
 
 /**
  * Submits the transfers that a merchant has signed with its account key, which the acquirer never has. The ledger stores the
- * payout's digest before the first transfer, so one {@code payout_id} never pays two different lists.
+ * payout's digest before the first transfer, so one {@code payout_id} never pays two different lists. It stores a refusal in the
+ * same note, so no delayed or replayed copy of a refused payout pays.
  */
 record PayoutHandler(
         Environment environment,
@@ -33,7 +33,7 @@ record PayoutHandler(
         LedgerClient ledger,
         MerchantNotes notes,
         MerchantLimiter limiter) {
-    private static final Domain DIGEST_DOMAIN = new Domain("gateway/payout-digest");
+
     private static final List<String> TRANSFER_FIELDS = List.of("recipient", "amount", "signature");
     private static final ApiError ID_REUSED = new ApiError(
             409,
@@ -42,7 +42,11 @@ record PayoutHandler(
             "payout_id",
             false);
 
-    private record Payout(String id, List<SignedOperation> transfers, long totalAmount, Operation.AddNote note) {}
+    private record Payout(String id, List<SignedOperation> transfers, long totalAmount, Operation.AddNote note) {
+        Operation.AddNote createRefusalNote() {
+            return new Operation.AddNote(note.account(), note.subject(), "refused " + note.text());
+        }
+    }
 
     private record TransferView(PublicKey recipient, long amount, String status, Hash reference, long height) {}
 
@@ -96,14 +100,10 @@ record PayoutHandler(
             }
             totalAmount += transfer.amount();
         }
-        Hash digest = networkId.hash(
-                DIGEST_DOMAIN,
-                new ByteWriter()
-                        .writeList(transfers.values().stream()
-                                .map(SignedOperation::id)
-                                .sorted()
-                                .toList()));
-        var note = new Operation.AddNote(merchant, MerchantNotes.createPayoutSubject(nonce), digest.toString());
+        var note = new Operation.AddNote(
+                merchant,
+                PayoutTransfers.createSubject(nonce),
+                PayoutTransfers.computeDigest(networkId, transfers.values()));
         return new Payout(payoutId, List.copyOf(transfers.values()), totalAmount, note);
     }
 
@@ -111,9 +111,11 @@ record PayoutHandler(
         Operation.AddNote note = payout.note();
         Consumer<List<String>> onDigest = stored -> {
             if (stored.getFirst().isEmpty()) {
-                startIfFunded(exchange, payout, account);
+                decidePayout(exchange, payout, account);
             } else if (stored.getFirst().equals(note.text())) {
                 submitTransfers(exchange, payout, /* isRepeated= */ true);
+            } else if (stored.getFirst().equals(payout.createRefusalNote().text())) {
+                sendShortage(exchange, "the balance did not cover this payout when it first arrived");
             } else {
                 exchange.sendError(ID_REUSED);
             }
@@ -123,16 +125,27 @@ record PayoutHandler(
     }
 
     /** The ledger's refusal of a transfer is permanent, so a payout that the balance does not cover is not submitted. */
-    private void startIfFunded(Exchange exchange, Payout payout, AccountDetails account) {
-        if (account.getAvailableAmount() >= payout.totalAmount()) {
-            notes.storeNote(
-                    exchange,
-                    payout.note(),
-                    ID_REUSED,
-                    () -> submitTransfers(exchange, payout, /* isRepeated= */ false));
-            return;
-        }
-        String message = "nothing was paid: the payout needs %d, and %d is available"
+    private void decidePayout(Exchange exchange, Payout payout, AccountDetails account) {
+        boolean isFunded = account.getAvailableAmount() >= payout.totalAmount();
+        Consumer<Decision> onDecided = decision -> {
+            if (decision.outcome() == Outcome.ALREADY_REGISTERED) {
+                startPayout(exchange, payout, account);
+            } else if (decision.outcome().isRefusal()) {
+                exchange.sendError(ApiError.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED));
+            } else if (isFunded) {
+                submitTransfers(exchange, payout, /* isRepeated= */ false);
+            } else {
+                sendShortage(exchange, describeShortage(payout, account));
+            }
+        };
+        notes.settlements()
+                .addNote(
+                        isFunded ? payout.note() : payout.createRefusalNote(),
+                        AccountHandlers.forwardFailure(exchange, onDecided));
+    }
+
+    private String describeShortage(Payout payout, AccountDetails account) {
+        String message = "the payout needs %d, and %d is available"
                 .formatted(payout.totalAmount(), account.getAvailableAmount());
         if (account.reservedAmount() > 0) {
             message += ". Another %d is reserved for refunds; the next part of it becomes available at %s"
@@ -141,6 +154,12 @@ record PayoutHandler(
                             SettlementReport.formatBatchTime(
                                     ledger.getRouting().directory().parameters(), account.nextReleaseHeight()));
         }
+        return message;
+    }
+
+    private static void sendShortage(Exchange exchange, String cause) {
+        String message = "nothing was paid: %s. This payout_id stays refused; use a new one once the balance suffices"
+                .formatted(cause);
         exchange.sendError(
                 new ApiError(409, RefusalCode.INSUFFICIENT_FUNDS.getExternalName(), message, "transfers", false));
     }

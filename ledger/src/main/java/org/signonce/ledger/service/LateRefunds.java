@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.FinalRefusals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.Access;
@@ -64,7 +64,7 @@ final class LateRefunds {
             Consumer<CallResult<List<Decision>>> callback) {
         for (int index = firstIndex; index < operations.size(); index++) {
             SignedOperation signed = operations.get(index);
-            if (decisions.get(index).outcome() == Outcome.INSUFFICIENT_FUNDS
+            if (decisions.get(index).equals(FinalRefusals.NEEDS_HOLD)
                     && signed.operation() instanceof Operation.Refund refund) {
                 int refundIndex = index;
                 holdAndRun(signed, refund, result -> {
@@ -92,7 +92,7 @@ final class LateRefunds {
                 .call(routing.getPrimary(payeePartition), HOLD_FUNDS, hold, BatchMethods.CALL_TIMEOUT, result -> {
                     switch (result) {
                         case CallResult.Success<Decision>(Decision held)
-                        when held.outcome().isRefusal() -> decideWithoutHold(signed, callback);
+                        when held.outcome().isRefusal() -> partition.decideUnfundedRefund(signed, callback);
                         case CallResult.Success<Decision>(Decision held) ->
                             decideWithHold(signed, held.height(), callback);
                         case CallResult.Failure<Decision> failure ->
@@ -104,25 +104,15 @@ final class LateRefunds {
                 });
     }
 
-    /** Runs the refund again, because another attempt at it may have used the funds in the meantime. */
-    private void decideWithoutHold(SignedOperation signed, Consumer<CallResult<Decision>> callback) {
-        decide(new Command.RunOperations(List.of(signed)), callback);
-    }
-
     private void decideWithHold(SignedOperation signed, long releaseHeight, Consumer<CallResult<Decision>> callback) {
-        decide(
+        partition.decideHeldRefund(
                 new Command.RunHeldRefund(signed, releaseHeight),
                 result -> callback.accept(
                         result instanceof CallResult.Success<Decision>(Decision decision)
-                                        && decision.outcome() == Outcome.INSUFFICIENT_FUNDS
+                                        && decision.equals(FinalRefusals.NEEDS_HOLD)
                                 ? new CallResult.Failure<>(
                                         ErrorCode.UNAVAILABLE,
                                         "the hold of a late refund expired at height=" + releaseHeight)
                                 : result));
-    }
-
-    private void decide(Command command, Consumer<CallResult<Decision>> callback) {
-        partition.loadAndExecute(
-                command, partition.createReadSet(), result -> callback.accept(result.map(List::getFirst)));
     }
 }

@@ -285,6 +285,7 @@ public final class SubmissionService {
                         isVersion2Scheduled() ? certificates.markFromAcquirer() : certificates,
                         readSet,
                         decisions -> callback.accept(new CallResult.Success<>(decisions)));
+            case Command.RunOperations operations -> partition.runOperations(operations, readSet, callback);
             default -> partition.loadAndExecute(command, readSet, callback);
         }
     }

@@ -14,6 +14,7 @@ import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -44,6 +45,7 @@ public sealed interface Command extends Encodable {
             case RunOperations.TAG -> RunOperations.readFields(reader);
             case RecordEvidence.TAG -> new RecordEvidence(Evidence.readFrom(reader));
             case ReleaseCoins.TAG -> new ReleaseCoins(CoinRelease.LIST_CODEC.read(reader));
+            case RecordRefusals.TAG -> new RecordRefusals(SnapshotParts.readAll(reader, Refusal::readFrom));
             case RunReclaims.TAG -> new RunReclaims();
             case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
@@ -373,6 +375,28 @@ public sealed interface Command extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(refund).writeVarint(releaseHeight);
+        }
+    }
+
+    /** The {@code outcome} of the operation whose decision is stored under {@code key}. */
+    record Refusal(Hash key, Outcome outcome) implements Encodable {
+        private static Refusal readFrom(ByteReader reader) {
+            return new Refusal(Hash.readFrom(reader), Outcome.readFrom(reader));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.write(key).write(outcome);
+        }
+    }
+
+    /** Makes refusals of the preceding command permanent. No batch holds them, so they need no rules version. */
+    record RecordRefusals(List<Refusal> refusals) implements Control {
+        private static final int TAG = 31;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeList(refusals);
         }
     }
 }

@@ -53,7 +53,7 @@ record Notes(NetworkId networkId, PartitionData data) {
                 != null;
     }
 
-    private String findText(PublicKey account, Hash subject) {
+    String findText(PublicKey account, Hash subject) {
         String text = data.historyIndex()
                 .find(
                         HistoryIndex.Kind.NOTE,

@@ -112,7 +112,16 @@ final class OperationRunner {
 
     /** See {@link Reversals#refund}. */
     Decision runRefund(SignedOperation signed, Operation.Refund refund, long holdReleaseHeight) {
-        return runOnce(signed, /* recordsRefusal= */ false, () -> reversals.refund(signed, refund, holdReleaseHeight));
+        Decision refusal = historyIndex.find(
+                HistoryIndex.Kind.OPERATION,
+                FinalRefusals.computeRefundKey(parameters.networkId(), refund, signed.nonce()),
+                Decision::readFrom);
+        if (refusal != null && reversals.isCurrentKey(signed.signer(), refund.spend())) {
+            return refusal;
+        }
+        Decision decision =
+                runOnce(signed, /* recordsRefusal= */ false, () -> reversals.refund(signed, refund, holdReleaseHeight));
+        return decision.outcome() == Outcome.INSUFFICIENT_FUNDS ? FinalRefusals.NEEDS_HOLD : decision;
     }
 
     void stakeGenesisBonds(long minBond) {

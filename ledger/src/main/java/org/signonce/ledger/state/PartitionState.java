@@ -52,6 +52,7 @@ public final class PartitionState {
     private final OperationRunner operationRunner;
     private final Reversals reversals;
     private final Releases releases;
+    private final FinalRefusals refusals;
     private final PolicyPublisher policy;
     private final RulesMigration migration;
     private final PartitionView view;
@@ -66,6 +67,7 @@ public final class PartitionState {
         settlement = new Settlement(parameters.networkId(), data, history::readCommand);
         reversals = new Reversals(parameters.networkId(), data);
         releases = new Releases(data);
+        refusals = new FinalRefusals(parameters, data);
         policy = new PolicyPublisher(data);
         migration = new RulesMigration(parameters.networkId(), data, history);
         operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
@@ -79,6 +81,10 @@ public final class PartitionState {
 
     public AdvanceQueue getAdvances() {
         return data.certifiedLocks().getAdvances();
+    }
+
+    public FinalRefusals getRefusals() {
+        return refusals;
     }
 
     public Rules getRules() {
@@ -253,6 +259,8 @@ public final class PartitionState {
     private void applyControl(Command.Control command, long logPosition) {
         switch (command) {
             case Command.Genesis genesis -> initialize(genesis);
+            case Command.RecordRefusals record ->
+                refusals.recordRefusals(record, data.batch().getHeight());
             case Command.RunReclaims _ -> data.reclaims().runStep();
             case Command.CloseBatch close -> closeBatch(close);
             case Command.ApplyCredits page -> applyCredits(page, logPosition);

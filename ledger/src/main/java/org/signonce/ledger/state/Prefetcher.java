@@ -73,6 +73,8 @@ final class Prefetcher {
         }
         if (signed.operation() instanceof Operation.Refund refund) {
             prefetchDecisions(refund.spend());
+            index.prefetch(
+                    HistoryIndex.Kind.OPERATION, FinalRefusals.computeRefundKey(networkId, refund, signed.nonce()));
             index.prefetch(HistoryIndex.Kind.REFUND, reversals.computeRefundKey(refund.spend(), signed.nonce()));
         }
     }

@@ -258,7 +258,7 @@ final class Reversals {
         return new Credit.RefundRequest(spend.id(), spend.payee().key(), spend.owner(), amount);
     }
 
-    private boolean isCurrentKey(PublicKey signer, Spend spend) {
+    boolean isCurrentKey(PublicKey signer, Spend spend) {
         PublicKey payee = spend.payee().key();
         return signer.equals(payee) || signer.equals(acquirers.findKey(payee));
     }
