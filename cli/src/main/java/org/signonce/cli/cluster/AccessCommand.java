@@ -44,7 +44,7 @@ public final class AccessCommand {
         changePolicy(
                 options,
                 (_, policy) -> new AccessPolicy(
-                        policy.serial() + 1, mode == Mode.PRIVATE, policy.auditors(), policy.watchtowers()));
+                        policy.serial(), mode == Mode.PRIVATE, policy.auditors(), policy.watchtowers()));
     }
 
     @Command(
@@ -129,7 +129,7 @@ public final class AccessCommand {
 
     private static AccessPolicy replaceGrants(
             AccessPolicy policy, List<PublicKey> auditors, List<AccessPolicy.Watchtower> watchtowers) {
-        return new AccessPolicy(policy.serial() + 1, policy.isPrivate(), auditors, watchtowers);
+        return new AccessPolicy(policy.serial(), policy.isPrivate(), auditors, watchtowers);
     }
 
     private static void changePolicy(

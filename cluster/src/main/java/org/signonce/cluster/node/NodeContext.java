@@ -34,8 +34,8 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.access.AccessPolicyReplica;
-import org.signonce.runtime.access.AnnouncementReplica;
-import org.signonce.runtime.access.AnnouncementTable;
+import org.signonce.runtime.access.AccessReplicas;
+import org.signonce.runtime.access.AccessState;
 import org.signonce.runtime.access.LedgerFacts;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
@@ -121,19 +121,15 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
                 new WatchtowerNode(
                         environment, readSettings(WatchtowerConfig.DEFAULTS, WatchtowerConfig.class), directory);
         };
-        var policy = new AccessPolicyReplica(environment, directory);
-        policy.start(getEndpoint());
         LedgerFacts facts = node instanceof LedgerNode ledger ? ledger.getFacts() : LedgerFacts.NONE;
+        AccessState access;
         if (config.role() == Role.LEDGER || config.role() == Role.GUARANTOR) {
-            var announcements = new AnnouncementTable(environment, directory);
-            var replica = new AnnouncementReplica(environment, directory, announcements);
-            replica.start();
-            replica.acceptAnnouncements(facts);
-            announcements.startPolling();
+            access = AccessReplicas.start(environment, directory, getEndpoint(), facts);
             production.serveAttestedCalls(readSigningKey(), findLedgerPartitionIndex());
+        } else {
+            access = AccessPolicyReplica.start(environment, directory, getEndpoint());
         }
-        production.installGuard(
-                new AccessGuard(production, directory, identity.getOrganization(), policy::getPolicy, facts));
+        production.installGuard(new AccessGuard(production, directory, identity.getOrganization(), access, facts));
         return node;
     }
 

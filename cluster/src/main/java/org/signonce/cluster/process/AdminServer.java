@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.ReleaseVersion;
 import org.signonce.cluster.node.CertificateService;
 import org.signonce.cluster.node.NodeContext;
-import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.runtime.Node;
+import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.production.ListenException;
@@ -121,9 +121,9 @@ final class AdminServer implements AutoCloseable {
         Map<String, Object> status = new LinkedHashMap<>(started.getStatus());
         status.put("version", ReleaseVersion.CURRENT);
         status.compute("not_ready_reason", (_, _) -> findUnreadyReason());
-        AccessPolicy policy = environment.findAccessPolicy();
-        if (policy != null) {
-            status.put("access", policy.getMode());
+        AccessGuard guard = environment.findGuard();
+        if (guard != null) {
+            status.put("access", guard.getPolicy().getMode());
         }
         return new Page(200, "application/json", Json.format(status) + "\n");
     }
@@ -154,7 +154,9 @@ final class AdminServer implements AutoCloseable {
         if (certificateDefect != null) {
             return certificateDefect;
         }
-        return environment.isWarm() ? started.findUnreadyReason() : "warming up";
+        String reason = environment.isWarm() ? started.findUnreadyReason() : "warming up";
+        AccessGuard guard = environment.findGuard();
+        return reason == null && guard != null ? guard.findUnreadyReason() : reason;
     }
 
     /** Logs each change of the reason, so that the log of a node that cannot become ready says why. */

@@ -26,7 +26,7 @@ public final class AccessMethods {
     public static final Method<Hash, List<OperatorAnnouncement>> GET_ANNOUNCEMENTS =
             new Method<>(12, "access.get_announcements", Access.PUBLIC, Hash.CODEC, OperatorAnnouncement.LIST_CODEC);
 
-    /** Responds once the announcement is durable. Fails with {@code FAILED_PRECONDITION} if another one has its serial. */
+    /** Responds once the announcement is durable, also on a mirror. Fails with {@code FAILED_PRECONDITION} if another one has its serial. */
     public static final Method<OperatorAnnouncement, Empty> PUT_ANNOUNCEMENT =
             new Method<>(13, "access.put_announcement", Access.PUBLIC, OperatorAnnouncement.CODEC, Empty.CODEC);
 

@@ -2,7 +2,6 @@ package org.signonce.runtime.access;
 
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.access.AccessPolicy;
@@ -31,7 +30,7 @@ public final class AccessGuard {
     private final NetworkDirectory directory;
     private final NetworkId networkId;
     private final String organization;
-    private final Supplier<AccessPolicy> policy;
+    private final AccessState state;
     private final LedgerFacts facts;
     private final Hash challengeSecret;
     private final AddressLimiter limiter;
@@ -41,20 +40,27 @@ public final class AccessGuard {
             Environment environment,
             NetworkDirectory directory,
             String organization,
-            Supplier<AccessPolicy> policy,
+            AccessState state,
             LedgerFacts facts) {
         this.environment = environment;
         this.directory = directory;
         this.networkId = directory.parameters().networkId();
         this.organization = organization;
-        this.policy = policy;
+        this.state = state;
         this.facts = facts;
         this.challengeSecret = Hash.createRandom(environment.getRandom());
         this.limiter = new AddressLimiter(environment.getRandom().nextLong(), environment.getMonotonicNanos());
     }
 
     public AccessPolicy getPolicy() {
-        return policy.get();
+        return state.getPolicy();
+    }
+
+    /** Returns why this node cannot decide who may call it yet, or null. */
+    public @Nullable String findUnreadyReason() {
+        return state.isAwaitingPeer()
+                ? "waiting for the access policy and the announcements of the other node of this partition"
+                : null;
     }
 
     /** Returns false if {@code caller} has no certificate and its address has exceeded its call rate. */
@@ -84,7 +90,12 @@ public final class AccessGuard {
             @Nullable SignedQuery proof,
             Q request,
             Responder<R> responder) {
-        if (rule.kind() == AccessRule.Kind.PRIVATE && !getPolicy().isPrivate()) {
+        String unreadyReason = findUnreadyReason();
+        if (unreadyReason != null) {
+            responder.fail(ErrorCode.UNAVAILABLE, unreadyReason);
+            return;
+        }
+        if (rule.kind() == AccessRule.Kind.PRIVATE && state.isConfirmedPublic()) {
             handler.handle(caller, request, responder);
             return;
         }

@@ -2,6 +2,7 @@ package org.signonce.runtime.access;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
@@ -19,25 +20,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's durable copy of the access policy. It polls the ledger's nodes in turn, and keeps the highest serial. */
-public final class AccessPolicyReplica {
+public final class AccessPolicyReplica implements AccessState {
     private static final Logger LOG = LoggerFactory.getLogger(AccessPolicyReplica.class);
     private static final String SNAPSHOT_NAME = "access-policy";
 
     /** A node with a new disk is private until any ledger node has told it the policy. */
     private static final long JOINING_SERIAL = 0;
 
-    /** A data directory without a policy is from a release in which every network was public. */
+    /** A data directory or ledger node without a policy is from a release in which every network was public. */
     private static final long UPGRADED_SERIAL = 1;
 
     private static final long GENESIS_SERIAL = 2;
 
     private final Environment environment;
-    private final List<Endpoint> ledgerNodes;
+    private final NetworkDirectory directory;
+    private final boolean isLedgerNode;
+    private final PeerSynchronization synchronization;
     private AccessPolicy policy;
+    private boolean hasLedgerAnswered;
 
-    public AccessPolicyReplica(Environment environment, NetworkDirectory directory) {
+    private AccessPolicyReplica(Environment environment, NetworkDirectory directory, Endpoint self) {
         this.environment = environment;
-        this.ledgerNodes = directory.listLedgerNodes();
+        this.directory = directory;
+        this.isLedgerNode = directory.listLedgerNodes().contains(self);
+        this.synchronization = new PeerSynchronization(environment, directory.findLedgerPeer(self));
         this.policy = environment
                 .getStorage()
                 .readSnapshot(SNAPSHOT_NAME)
@@ -65,18 +71,41 @@ public final class AccessPolicyReplica {
         return new AccessPolicy(serial, serial != UPGRADED_SERIAL, List.of(), watchtowers);
     }
 
+    public static AccessPolicyReplica start(Environment environment, NetworkDirectory directory, Endpoint self) {
+        var replica = new AccessPolicyReplica(environment, directory, self);
+        replica.startServing();
+        return replica;
+    }
+
+    @Override
     public AccessPolicy getPolicy() {
         return policy;
     }
 
-    public void start(Endpoint self) {
+    @Override
+    public boolean isConfirmedPublic() {
+        return !policy.isPrivate() && (isLedgerNode ? synchronization.isDone() : hasLedgerAnswered);
+    }
+
+    @Override
+    public boolean isAwaitingPeer() {
+        return !synchronization.isDone();
+    }
+
+    private void startServing() {
         trustWatchtowers();
-        if (ledgerNodes.contains(self)) {
+        if (isLedgerNode) {
             Network network = environment.getNetwork();
-            network.register(AccessMethods.GET_ACCESS_POLICY, (_, _, responder) -> responder.respond(policy));
+            network.register(
+                    AccessMethods.GET_ACCESS_POLICY,
+                    synchronization.restrictUntilDone((_, _, responder) -> responder.respond(policy)));
             network.register(AccessMethods.SET_ACCESS_POLICY, (_, next, responder) -> handleChange(next, responder));
         }
-        LedgerPolling.startPolling(environment, ledgerNodes, this::fetchPolicy);
+        synchronization.start(this::fetchPolicy);
+        LedgerPolling.startPolling(
+                environment,
+                directory.listLedgerNodes(),
+                ledgerNode -> fetchPolicy(ledgerNode, hasAnswered -> hasLedgerAnswered |= hasAnswered));
     }
 
     private void handleChange(AccessPolicy next, Responder<Empty> responder) {
@@ -90,13 +119,16 @@ public final class AccessPolicyReplica {
         }
     }
 
-    private void fetchPolicy(Endpoint ledgerNode) {
+    private void fetchPolicy(Endpoint ledgerNode, Consumer<Boolean> callback) {
         environment
                 .getNetwork()
                 .call(ledgerNode, AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE, LedgerPolling.INTERVAL, result -> {
                     if (result instanceof CallResult.Success<AccessPolicy>(AccessPolicy fetched)) {
                         mergePolicy(fetched);
+                    } else if (LedgerPolling.isAnswer(result)) {
+                        mergePolicy(createPolicy(directory, UPGRADED_SERIAL));
                     }
+                    callback.accept(LedgerPolling.isAnswer(result));
                 });
     }
 

@@ -1,13 +1,17 @@
 package org.signonce.runtime.access;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,12 +20,25 @@ import org.slf4j.LoggerFactory;
 public final class AnnouncementReplica {
     private static final Logger LOG = LoggerFactory.getLogger(AnnouncementReplica.class);
     private static final String SNAPSHOT_NAME = "operator-announcements";
+    private static final long MIRROR_TIMEOUT_MILLIS = 2_000;
 
     private final Environment environment;
     private final NetworkDirectory directory;
     private final AnnouncementTable table;
+    private final @Nullable Endpoint ledgerPeer;
+    private final PeerSynchronization synchronization;
 
     public AnnouncementReplica(Environment environment, NetworkDirectory directory, AnnouncementTable table) {
+        this(environment, directory, table, null);
+    }
+
+    AnnouncementReplica(
+            Environment environment,
+            NetworkDirectory directory,
+            AnnouncementTable table,
+            @Nullable Endpoint ledgerPeer) {
+        this.ledgerPeer = ledgerPeer;
+        this.synchronization = new PeerSynchronization(environment, ledgerPeer);
         this.environment = environment;
         this.directory = directory;
         this.table = table;
@@ -47,17 +64,46 @@ public final class AnnouncementReplica {
                 .getNetwork()
                 .register(
                         AccessMethods.GET_ANNOUNCEMENTS,
-                        (_, digest, responder) -> responder.respond(
-                                digest.equals(table.getDigest()) ? List.of() : table.listAnnouncements()));
+                        synchronization.restrictUntilDone((_, digest, responder) -> responder.respond(
+                                digest.equals(table.getDigest()) ? List.of() : table.listAnnouncements())));
+        synchronization.start(table::pollNode);
+    }
+
+    boolean isAwaitingPeer() {
+        return !synchronization.isDone();
     }
 
     /** Takes new announcements from the operators of the network directory and of {@code facts}. */
     public void acceptAnnouncements(LedgerFacts facts) {
+        environment.getNetwork().register(AccessMethods.PUT_ANNOUNCEMENT, (_, next, responder) -> {
+            CallResult<Empty> result = putAnnouncement(facts, next);
+            if (result instanceof CallResult.Success && ledgerPeer != null) {
+                awaitMirror(ledgerPeer, next, responder, environment.getMonotonicMillis() + MIRROR_TIMEOUT_MILLIS);
+            } else {
+                result.sendTo(responder);
+            }
+        });
+    }
+
+    /** Responds once {@code mirror} has fetched {@code announcement}, which then survives the loss of this disk. */
+    private void awaitMirror(
+            Endpoint mirror, OperatorAnnouncement announcement, Responder<Empty> responder, long deadlineMillis) {
         environment
                 .getNetwork()
-                .register(
-                        AccessMethods.PUT_ANNOUNCEMENT,
-                        (_, next, responder) -> putAnnouncement(facts, next).sendTo(responder));
+                .call(mirror, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO, LedgerPolling.INTERVAL, result -> {
+                    if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var stored)
+                            && stored.contains(announcement)) {
+                        responder.respond(Empty.INSTANCE);
+                    } else if (environment.getMonotonicMillis() >= deadlineMillis) {
+                        responder.fail(
+                                ErrorCode.UNAVAILABLE,
+                                "the mirror %s has not stored the announcement".formatted(mirror));
+                    } else {
+                        environment.schedule(
+                                PeerSynchronization.POLL_INTERVAL,
+                                () -> awaitMirror(mirror, announcement, responder, deadlineMillis));
+                    }
+                });
     }
 
     private CallResult<Empty> putAnnouncement(LedgerFacts facts, OperatorAnnouncement next) {

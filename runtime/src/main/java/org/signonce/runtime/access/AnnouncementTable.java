@@ -48,13 +48,18 @@ public final class AnnouncementTable {
 
     /** Adopts what is newer at {@code ledgerNode}. {@code onDone} also runs after a failure. */
     public void fetchAnnouncements(Endpoint ledgerNode, Runnable onDone) {
+        pollNode(ledgerNode, _ -> onDone.run());
+    }
+
+    /** Tells {@code callback} whether {@code ledgerNode} has answered. */
+    void pollNode(Endpoint ledgerNode, Consumer<Boolean> callback) {
         environment
                 .getNetwork()
                 .call(ledgerNode, AccessMethods.GET_ANNOUNCEMENTS, digest, LedgerPolling.INTERVAL, result -> {
                     if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var fetched)) {
                         mergeAnnouncements(fetched);
                     }
-                    onDone.run();
+                    callback.accept(LedgerPolling.isAnswer(result));
                 });
     }
 

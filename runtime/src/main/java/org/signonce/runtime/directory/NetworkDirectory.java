@@ -108,6 +108,19 @@ public record NetworkDirectory(
                 .toList();
     }
 
+    /** Returns the other node of the ledger pair of {@code node}, or null if it belongs to no pair. */
+    public @Nullable Endpoint findLedgerPeer(Endpoint node) {
+        for (LedgerPartition partition : ledgerPartitions) {
+            if (node.equals(partition.primary())) {
+                return partition.mirror();
+            }
+            if (node.equals(partition.mirror())) {
+                return partition.primary();
+            }
+        }
+        return null;
+    }
+
     public Optional<Operator> findOperator(PublicKey key) {
         return operators.stream().filter(operator -> operator.key().equals(key)).findFirst();
     }

@@ -20,7 +20,6 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
@@ -226,8 +225,8 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     }
 
     /** Returns null unless a guard is installed. */
-    public @Nullable AccessPolicy findAccessPolicy() {
-        return network.findAccessPolicy();
+    public @Nullable AccessGuard findGuard() {
+        return network.findGuard();
     }
 
     @Override

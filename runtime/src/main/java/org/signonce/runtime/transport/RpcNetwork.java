@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.access.AccessMethods;
-import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.access.AccessRule;
 import org.signonce.protocol.access.AccessTable;
 import org.signonce.protocol.access.SignedQuery;
@@ -91,9 +90,8 @@ public final class RpcNetwork implements Network {
         });
     }
 
-    public @Nullable AccessPolicy findAccessPolicy() {
-        AccessGuard installed = guard;
-        return installed == null ? null : installed.getPolicy();
+    public @Nullable AccessGuard findGuard() {
+        return guard;
     }
 
     @Override
