@@ -1,10 +1,8 @@
 package org.signonce.runtime.production;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.rpc.Caller;
 
@@ -16,8 +14,8 @@ final class ClientQuotas {
     private final @Nullable String ownOrganization;
     private final RequestBudget anonymousBudget;
     private final RequestBudget authenticatedBudget;
-    private final Map<@Nullable String, SequencedMap<RequestBudget.Account, Runnable>> evictionCallbacksByOrganization =
-            new HashMap<>();
+    private final Map<@Nullable String, EvictionOrder<RequestBudget.Account>> accountsByOrganization = new HashMap<>();
+    private final Map<RequestBudget.Account, Runnable> evictionCallbacks = new HashMap<>();
 
     ClientQuotas(@Nullable String ownOrganization, long budgetBytes) {
         this.ownOrganization = ownOrganization;
@@ -26,36 +24,37 @@ final class ClientQuotas {
     }
 
     /**
-     * Returns the account of a new connection. At the limit of the caller's organization, it first evicts the connection
-     * whose last input is oldest, because idle and half-open connections would otherwise lock new ones out.
+     * Returns the account of a new connection. At the limit of the caller's organization, it first evicts one,
+     * because idle and half-open connections would otherwise lock new ones out.
      */
     synchronized RequestBudget.Account openAccount(Caller caller, Runnable onEvicted) {
-        SequencedMap<RequestBudget.Account, Runnable> evictionCallbacks = getEvictionCallbacks(caller);
+        EvictionOrder<RequestBudget.Account> accounts = getAccounts(caller);
         int limit = caller.isAnonymous() ? MAX_ANONYMOUS_CONNECTIONS : MAX_CONNECTIONS_PER_ORGANIZATION;
-        if (evictionCallbacks.size() >= limit) {
-            Map.Entry<RequestBudget.Account, Runnable> oldest = evictionCallbacks.pollFirstEntry();
-            oldest.getKey().close();
-            oldest.getValue().run();
+        if (accounts.getSize() >= limit) {
+            RequestBudget.Account evicted = accounts.evictConnection();
+            evicted.close();
+            Objects.requireNonNull(evictionCallbacks.remove(evicted)).run();
         }
         RequestBudget.Account account = caller.isAnonymous()
                 ? anonymousBudget.openAccount(false)
                 : authenticatedBudget.openAccount(Objects.equals(ownOrganization, caller.organization()));
+        accounts.addConnection(account, caller.addressPrefix());
         evictionCallbacks.put(account, onEvicted);
         return account;
     }
 
-    /** Makes the connection of {@code account} the last one to be evicted. */
+    /** Makes the connection of {@code account} the last one of its address to be evicted. */
     synchronized void recordInput(Caller caller, RequestBudget.Account account) {
-        var _ = getEvictionCallbacks(caller).get(account);
+        getAccounts(caller).recordInput(account);
     }
 
     synchronized void closeAccount(Caller caller, RequestBudget.Account account) {
         account.close();
-        getEvictionCallbacks(caller).remove(account);
+        getAccounts(caller).removeConnection(account);
+        evictionCallbacks.remove(account);
     }
 
-    private SequencedMap<RequestBudget.Account, Runnable> getEvictionCallbacks(Caller caller) {
-        return evictionCallbacksByOrganization.computeIfAbsent(
-                caller.organization(), _ -> new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true));
+    private EvictionOrder<RequestBudget.Account> getAccounts(Caller caller) {
+        return accountsByOrganization.computeIfAbsent(caller.organization(), _ -> new EvictionOrder<>());
     }
 }

@@ -12,16 +12,16 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.SequencedMap;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
  * Accepts the connections of all servers of one process, and keeps their number below the file descriptor limit, so that
  * disk operations and outgoing calls always get a descriptor. At the limit, a new connection replaces the oldest
- * unidentified one if those hold a quarter of the limit, and else the evictable one whose last input is oldest. Thread-safe.
+ * unidentified one if those hold a quarter of the limit, and else the one that {@link EvictionOrder} chooses. Thread-safe.
  */
 public final class InboundConnections {
     /** The descriptors left for files and outgoing connections: this many, or half of the limit if that is less. */
@@ -36,11 +36,14 @@ public final class InboundConnections {
     private final EventLoopGroup acceptThread;
     private final EventLoopGroup ioThreads;
     private final int maxCount;
-    private final SequencedMap<Channel, Boolean> evictableChannels =
-            new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+    private final List<Channel> serverChannels = new ArrayList<>();
+    private final EvictionOrder<Channel> evictableChannels = new EvictionOrder<>();
     private final SequencedSet<Channel> unidentifiedChannels = new LinkedHashSet<>();
     private final InputRecorder inputRecorder = new InputRecorder();
     private int openCount;
+
+    /** The accepted connections that have not reached their thread yet. */
+    private int untrackedCount;
 
     /**
      * Netty's epoll transport accepts one connection per poll. With many clients, {@code acceptThread} must therefore have no
@@ -69,6 +72,11 @@ public final class InboundConnections {
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
+                    public void handlerAdded(ChannelHandlerContext context) {
+                        addServerChannel(context.channel());
+                    }
+
+                    @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
                         if (tryReserveDescriptor()) {
                             context.fireChannelRead(accepted);
@@ -91,40 +99,61 @@ public final class InboundConnections {
     /** Notes that the client of {@code channel} is known. The caller bounds the channels that are not evictable. */
     public synchronized void markIdentified(Channel channel, boolean isEvictable) {
         if (unidentifiedChannels.remove(channel) && isEvictable) {
-            evictableChannels.put(channel, true);
+            evictableChannels.addConnection(channel, NettyChannels.getAddressPrefix(channel));
         }
+    }
+
+    private synchronized void addServerChannel(Channel channel) {
+        serverChannels.add(channel);
+    }
+
+    /** Leaves new connections in the kernel's queue while the I/O threads have yet to make room for them. */
+    private void updateAccepting() {
+        boolean isWaiting = openCount >= maxCount + MAX_CLOSING_CONNECTIONS
+                || (openCount >= maxCount && untrackedCount > 0 && !canEvict());
+        serverChannels.stream()
+                .filter(Channel::isOpen)
+                .forEach(channel -> channel.config().setAutoRead(!isWaiting));
+    }
+
+    private boolean canEvict() {
+        return evictableChannels.getSize() > 0 || !unidentifiedChannels.isEmpty();
     }
 
     private synchronized boolean tryReserveDescriptor() {
         if (openCount >= maxCount) {
-            if ((evictableChannels.isEmpty() && unidentifiedChannels.isEmpty())
-                    || openCount >= maxCount + MAX_CLOSING_CONNECTIONS) {
+            if (!canEvict()) {
                 return false;
             }
-            Channel oldest = evictableChannels.isEmpty() || unidentifiedChannels.size() > maxCount / 4
+            Channel oldest = evictableChannels.getSize() == 0 || unidentifiedChannels.size() > maxCount / 4
                     ? unidentifiedChannels.removeFirst()
-                    : evictableChannels.pollFirstEntry().getKey();
+                    : evictableChannels.evictConnection();
             // This skips the TLS closure alert, which a client that does not read could delay.
             oldest.eventLoop().execute(() -> oldest.unsafe().close(oldest.voidPromise()));
         }
         openCount++;
+        untrackedCount++;
+        updateAccepting();
         return true;
     }
 
     private synchronized void trackChannel(Channel channel) {
         unidentifiedChannels.add(channel);
+        untrackedCount--;
+        updateAccepting();
         channel.pipeline().addFirst(inputRecorder);
         channel.closeFuture().addListener(_ -> removeChannel(channel));
     }
 
     private synchronized void recordInput(Channel channel) {
-        var _ = evictableChannels.get(channel);
+        evictableChannels.recordInput(channel);
     }
 
     private synchronized void removeChannel(Channel channel) {
         unidentifiedChannels.remove(channel);
-        evictableChannels.remove(channel);
+        evictableChannels.removeConnection(channel);
         openCount--;
+        updateAccepting();
     }
 
     @ChannelHandler.Sharable

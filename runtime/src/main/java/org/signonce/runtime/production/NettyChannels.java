@@ -10,6 +10,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 
 /** Selects Netty's native epoll transport where it is available, and NIO elsewhere. */
@@ -37,6 +39,15 @@ public final class NettyChannels {
     /** Returns whether the kernel knows that the peer has closed {@code channel}, as after a timeout in the accept queue. */
     public static boolean isClosedByPeer(Channel channel) {
         return channel instanceof EpollSocketChannel socket && socket.tcpInfo().state() != TCP_ESTABLISHED;
+    }
+
+    /** Returns the peer's IPv4 address, or the first 64 bits of its IPv6 address. */
+    static long getAddressPrefix(Channel channel) {
+        if (!(channel.remoteAddress() instanceof InetSocketAddress remote)) {
+            return 0;
+        }
+        ByteBuffer address = ByteBuffer.wrap(remote.getAddress().getAddress());
+        return address.remaining() < Long.BYTES ? address.getInt() : address.getLong();
     }
 
     static ServerChannel createServerChannel() {

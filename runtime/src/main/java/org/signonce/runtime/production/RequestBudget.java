@@ -2,7 +2,8 @@ package org.signonce.runtime.production;
 
 /**
  * Bounds the memory that a server holds for unanswered requests. Once the shared budget is used up, a connection may
- * still use its equal share of it, so one client cannot lock the others out, and the total stays below twice the budget.
+ * still use its equal share of it, up to twice the budget in all. Shares shrink as connections open but are not taken back,
+ * so beyond that each connection has one small request. No client can lock the others out.
  * Thread-safe.
  */
 final class RequestBudget {
@@ -40,7 +41,10 @@ final class RequestBudget {
                 if (isClosed || reservedBytes + cost > MAX_CONNECTION_BYTES) {
                     return false;
                 }
-                if (!isTrusted && usedBytes + cost > sharedBytes && reservedBytes + cost > sharedBytes / accountCount) {
+                long limitBytes = reservedBytes + cost <= sharedBytes / accountCount ? 2 * sharedBytes : sharedBytes;
+                boolean isGuaranteed =
+                        reservedBytes == 0 && bodyBytes <= sharedBytes / ClientQuotas.MAX_ANONYMOUS_CONNECTIONS;
+                if (!isTrusted && !isGuaranteed && usedBytes + cost > limitBytes) {
                     return false;
                 }
                 reservedBytes += cost;

@@ -3,7 +3,6 @@ package org.signonce.runtime.production;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
@@ -50,18 +49,10 @@ final class RpcServer {
     Caller identifyCaller(Channel channel, @Nullable ClientCertificate certificate) {
         long connectionId = nextConnectionId.getAndIncrement();
         Caller caller = certificate == null
-                ? new Caller(null, null, connectionId, getAddressPrefix(channel))
-                : certificate.createCaller(connectionId, getAddressPrefix(channel));
+                ? new Caller(null, null, connectionId, NettyChannels.getAddressPrefix(channel))
+                : certificate.createCaller(connectionId, NettyChannels.getAddressPrefix(channel));
         connections.markIdentified(channel, /* isEvictable= */ caller.isAnonymous());
         return caller;
-    }
-
-    private static long getAddressPrefix(Channel channel) {
-        if (!(channel.remoteAddress() instanceof InetSocketAddress remote)) {
-            return 0;
-        }
-        ByteBuffer address = ByteBuffer.wrap(remote.getAddress().getAddress());
-        return address.remaining() < Long.BYTES ? address.getInt() : address.getLong();
     }
 
     TlsContexts getTlsContexts() {

@@ -64,6 +64,34 @@ class RequestBudgetTest {
         assertThat(evictedIndexes).containsExactly(1, 3);
     }
 
+    @Test
+    void shouldEvictConnectionsOfTheAddressThatHasTheMost() {
+        ClientQuotas quotas = new ClientQuotas("alpha", 1L << 30);
+        List<Long> evictedAddresses = new ArrayList<>();
+
+        for (int index = 0; index <= ClientQuotas.MAX_ANONYMOUS_CONNECTIONS; index++) {
+            long address = index == 0 ? 1 : 2;
+            quotas.openAccount(new Caller(null, null, index, address), () -> evictedAddresses.add(address));
+        }
+
+        assertThat(evictedAddresses).containsExactly(2L);
+    }
+
+    @Test
+    void shouldBoundTheSharesOfConnectionsThatOpenOneAfterAnother() {
+        long sharedBytes = 32 << 20;
+        RequestBudget largeBudget = new RequestBudget(sharedBytes);
+        long reservedBytes = 0;
+
+        for (int count = 1; count <= 4_000; count++) {
+            long bodyBytes = sharedBytes / count - RequestBudget.REQUEST_OVERHEAD_BYTES;
+            reservedBytes += largeBudget.openAccount(false).tryReserve(bodyBytes) ? bodyBytes : 0;
+        }
+
+        assertThat(reservedBytes).isLessThanOrEqualTo(2 * sharedBytes);
+        assertThat(largeBudget.openAccount(false).tryReserve(1_000)).isTrue();
+    }
+
     private static int reserveAll(RequestBudget.Account account) {
         int count = 0;
         while (account.tryReserve(0)) {
