@@ -17,6 +17,7 @@ import {
   u8,
   u64,
   union,
+  VARINT_LIMIT,
   varint,
 } from "./codec.js";
 import { computeHash, generateHex, hashCodec, keyCodec, signatureCodec, verifySignature } from "./crypto.js";
@@ -34,15 +35,17 @@ import {
   type Payee,
   payeeCodec,
   type Spend,
+  signedHeaderCodec,
   spendCodec,
 } from "./objects.js";
 import { normalizePublicKey, validatePublicKey } from "./public-key.js";
-import { Deadline, retryUntil } from "./retry.js";
+import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import type { Signer, SigningKey } from "./signer.js";
 import { CallError, type Endpoint, getOnlyElement, type Method, type Transport } from "./transport.js";
 import { evidenceCodec } from "./votes.js";
 
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
+const STATUS_POLL_MILLIS = 5_000;
 export const MAX_KNOWN_LOCKS = 4096;
 export const MAX_NEW_LOCKS = 64;
 const MAX_QUERY_SPENDS = 64;
@@ -204,6 +207,24 @@ const METHODS = {
     ),
   },
   getTime: { id: 310, request: hashCodec, response: struct({ height: varint, signature: signatureCodec }) },
+  getStatus: {
+    id: 311,
+    request: varint,
+    response: struct({
+      signedHeader: signedHeaderCodec,
+      confirmedHeight: varint,
+      backlogBytes: varint,
+      certificateCount: varint,
+      liveLockCount: varint,
+      queuedReclaimCount: varint,
+    }),
+  },
+  /** Only for a query that matches no movement. */
+  getMovements: {
+    id: 329,
+    request: struct({ account: keyCodec, minHeight: varint, maxHeight: varint, maxIndex: varint, limit: count }),
+    response: struct({ account: keyCodec, newestIndex: varint, netAmount: u64, entryCount: count }),
+  },
   getAccount: {
     id: 314,
     request: keyCodec,
@@ -350,6 +371,32 @@ export class Ledger {
     const { height, signature } = await this.#call(this.#network.getRegistryPartition(), METHODS.getTime, nonce);
     this.#requireSignature(computeHash(networkId, "ledger/time", nonce, encode(varint, height)), signature);
     return genesisTimeMillis + height * batchIntervalMillis;
+  }
+
+  /** Resolves when every partition has sealed the batches of all operations so far, and so shows their locks and credits. */
+  async awaitOpenBatch(): Promise<void> {
+    const partitions = this.#network.listPartitions();
+    const closed = await Promise.all(
+      partitions.map((partition) => this.#call(partition, METHODS.getTime, generateHex(32))),
+    );
+    const openHeight = BigInt(Math.max(...closed.map(({ height }) => Number(height)))) + 1n;
+    const deadline = new Deadline(
+      Math.min(MAX_TIMEOUT_MILLIS, 2 * Number(this.#network.batchIntervalMillis) + this.#timeoutMillis),
+    );
+    for (const partition of partitions) {
+      await retryUntil(`the batch with height=${openHeight}`, deadline, async () => {
+        const { signedHeader } = await this.#call(partition, METHODS.getStatus, openHeight, STATUS_POLL_MILLIS);
+        return signedHeader.header.height >= openHeight ? true : undefined;
+      });
+    }
+  }
+
+  /** Returns a count that every debit of the account raises, also in the open batch. */
+  async getMovementCount(accountKey: string): Promise<bigint> {
+    const account = normalizePublicKey(accountKey);
+    const maximum = VARINT_LIMIT - 1n;
+    const query = { account, minHeight: maximum, maxHeight: maximum, maxIndex: maximum, limit: 1 };
+    return (await this.#call(this.#network.getAccountPartition(account), METHODS.getMovements, query)).newestIndex;
   }
 
   getAccount(accountKey: string) {

@@ -109,6 +109,10 @@ export class Network implements TrustAnchors {
     }
   }
 
+  listPartitions(): readonly Endpoint[] {
+    return this.#partitions;
+  }
+
   getRegistryPartition(): Endpoint {
     return this.#partitions[0] as Endpoint;
   }

@@ -81,11 +81,17 @@ function createSettledSet(state: WalletState, lockIds = [...state.locks.entries.
   return new CoinSet(lockIds.map((lockId) => ({ lockId, ...state.getProgress(lockId) })));
 }
 
-/** Returns how many coins of `spend` are neither settled nor in a closed lock. */
+/** Returns how many coins of `spend` may be neither settled nor in a closed lock. Any hidden coins may be its own. */
 export function sumUnspentCoins(state: WalletState, spend: Spend): bigint {
-  const inputs = listHeldInputs(state, spend);
-  const lockIds = inputs.map(({ lockId }) => lockId);
-  return sumAmounts(createSettledSet(state, lockIds).add(inputs));
+  return listHeldInputs(state, spend).reduce((sum, input) => {
+    const visibleAmount = sumAmounts(createSettledSet(state, [input.lockId]).add([input]));
+    return sum + getMinimum(input.amount, visibleAmount + state.getProgress(input.lockId).hiddenAmount);
+  }, 0n);
+}
+
+/** Returns whether the ledger has certainly consumed a coin of `spend`, or has closed one of its locks. */
+export function isConsumed(state: WalletState, spend: Spend): boolean {
+  return sumUnspentCoins(state, spend) < sumAmounts(spend.inputs);
 }
 
 /** A lock can pay while its fallback time is after `minFallbackTimeMillis`. */

@@ -1,7 +1,7 @@
 import type { Hex } from "./codec.js";
 import { GatewayClient, type GatewayOptions } from "./gateway.js";
 import { GuarantorClient } from "./guarantor.js";
-import { createTransport, HttpsTransport } from "./https-transport.js";
+import { createTransport } from "./https-transport.js";
 import { KeyProofTransport } from "./key-proof.js";
 import {
   computeOperationId,
@@ -37,8 +37,6 @@ export class WalletContext {
   readonly gateways: GatewayClient;
   readonly arrivals: ArrivalReader;
   readonly queues = new TaskQueues();
-  /** Whether calls pass through a wallet API, whose word the wallet does not take. */
-  readonly isRelayed: boolean;
   /** The committees of the registry that was read last. */
   knownCommittees: readonly Committee[];
   readonly #guarantors: GuarantorClient;
@@ -60,7 +58,6 @@ export class WalletContext {
     this.#releaseDelayMillis = options.releaseDelayMillis ?? 7_000;
     if (!(this.#releaseDelayMillis > 0))
       throw new RangeError(`releaseDelayMillis must be positive, got ${options.releaseDelayMillis}`);
-    this.isRelayed = transport instanceof HttpsTransport;
     this.knownCommittees = network.committees;
     this.#guarantors = new GuarantorClient(
       network,

@@ -14,56 +14,58 @@ import {
 } from "./wallet-requests.js";
 import { getMaximum, getMinimum } from "./wallet-state.js";
 
-/** Moves money between a wallet's ledger account and its locks. Each method must run as a ledger task. */
+function requireApplied(outcome: LedgerOutcome, amount: bigint): void {
+  if (outcome === "insufficient_funds") {
+    throw new WalletError(
+      outcome,
+      `the account has less than ${amount} available; pay into it, or fund a smaller amount`,
+    );
+  }
+  if (outcome !== "applied") throw new WalletError(outcome, `the ledger refused to lock amount=${amount}`);
+}
+
+/** Moves money between a wallet's ledger account and its locks. Each method but `fundLock` must run as a ledger task. */
 export class LockFunder {
   constructor(readonly context: WalletContext) {}
 
-  /** `listOtherChanges` returns changes that are stored together with the signed funding. */
-  async fundLock(amount: bigint, options: RequestOptions, listOtherChanges = (): Change[] => []): Promise<Hex> {
+  async fundLock(amount: bigint, { requestId }: RequestOptions): Promise<Hex> {
     encode(amountCodec, amount);
-    const explicitKey = options.requestId === undefined ? undefined : createRequestKey(options.requestId);
-    const requestKey = explicitKey ?? `amount=${amount}`;
-    const { context } = this;
-    const { state } = context;
-    const { networkId } = context.network;
-    const { fundings, locks, requests } = state;
-    const getLockId = (funding: SignedOperation) => computeLockId(networkId, computeFundedLock(networkId, funding));
-    const request = requests.entries.get(requestKey);
-    let funding = request?.funding;
-    if (request !== undefined && (funding === undefined || computeFundedLock(networkId, funding).amount !== amount)) {
-      throw createReuseError(requestKey);
-    }
-    if (
-      funding === undefined ||
-      (explicitKey === undefined && locks.entries.get(getLockId(funding))?.nextOffset !== 0n)
-    ) {
-      const terms = await context.chooseTerms(context.owner, () => false);
-      funding = await context.signOperation({ kind: "fund", locks: [{ terms, amount }] });
-      const id = getLockId(funding);
-      await state.write([
-        fundings.set(id, funding),
-        locks.set(id, { lock: computeFundedLock(networkId, funding), proof: undefined, nextOffset: 0n }),
-        requests.set(requestKey, { transfer: undefined, funding, answeredAtMillis: undefined }),
-        ...listOtherChanges(),
-        ...state.history.addEntry({ id, kind: "top_up", amount }),
-      ]);
-    }
-    await state.awaitDurability();
-    const outcome = await this.#submitFunding(getLockId(funding), funding);
-    await (explicitKey === undefined ? state.write([requests.delete(requestKey)]) : markAnswered(state, requestKey));
-    if (outcome === "insufficient_funds") {
-      throw new WalletError(
-        outcome,
-        `the account has less than ${amount} available; pay into it, or fund a smaller amount`,
-      );
-    }
-    if (outcome !== "applied") throw new WalletError(outcome, `the ledger refused to lock amount=${amount}`);
-    return getLockId(funding);
+    const { state, network } = this.context;
+    const { locks, requests } = state;
+    const requestKey = requestId === undefined ? `amount=${amount}` : createRequestKey(state, requestId);
+    return this.context.queues.runInOrder(requestKey, () =>
+      this.context.runLedgerTask(async () => {
+        const request = requests.entries.get(requestKey);
+        let funding = request?.funding;
+        if (
+          request !== undefined &&
+          (funding === undefined || computeFundedLock(network.networkId, funding).amount !== amount)
+        ) {
+          throw createReuseError(requestKey);
+        }
+        if (
+          funding === undefined ||
+          (requestId === undefined && locks.entries.get(this.#computeLockId(funding))?.nextOffset !== 0n)
+        ) {
+          funding = await this.#storeFunding(amount, (signed) => [
+            requests.set(requestKey, { transfer: undefined, funding: signed, answeredAtMillis: undefined }),
+          ]);
+        }
+        const outcome = await this.#submitFunding(funding);
+        await (requestId === undefined ? state.write([requests.delete(requestKey)]) : markAnswered(state, requestKey));
+        requireApplied(outcome, amount);
+        return this.#computeLockId(funding);
+      }),
+    );
+  }
+
+  /** Funds a lock for the wallet's own maintenance, which must not complete a caller's request. */
+  async lockAccountFunds(amount: bigint, listOtherChanges = (): Change[] => []): Promise<void> {
+    requireApplied(await this.#submitFunding(await this.#storeFunding(amount, listOtherChanges)), amount);
   }
 
   async submitPending(): Promise<void> {
-    for (const [lockId, funding] of [...this.context.state.fundings.entries])
-      await this.#submitFunding(lockId, funding);
+    for (const funding of [...this.context.state.fundings.entries.values()]) await this.#submitFunding(funding);
   }
 
   /** Queues the reclaim of each lock that nears its end, and funds a new lock with what such a reclaim has returned. */
@@ -83,7 +85,7 @@ export class LockFunder {
         state.clock.timeMillis >= fallbackTimeMillis + (network.confirmationDepth + 3n) * network.batchIntervalMillis;
       const availableAmount = getMinimum(amount, context.getBalance().account);
       if (state.locks.entries.has(lockId) || (availableAmount < amount && !isCredited)) continue;
-      if (availableAmount > 0n) await this.fundLock(availableAmount, {}, () => [state.relocks.delete(lockId)]);
+      if (availableAmount > 0n) await this.lockAccountFunds(availableAmount, () => [state.relocks.delete(lockId)]);
       await state.write([state.relocks.delete(lockId)]);
     }
   }
@@ -105,8 +107,35 @@ export class LockFunder {
     return queuedLockIds;
   }
 
-  async #submitFunding(lockId: Hex, funding: SignedOperation): Promise<LedgerOutcome> {
+  #computeLockId(funding: SignedOperation): Hex {
+    const { networkId } = this.context.network;
+    return computeLockId(networkId, computeFundedLock(networkId, funding));
+  }
+
+  /** `listOtherChanges` returns changes that are stored together with the signed funding. */
+  async #storeFunding(
+    amount: bigint,
+    listOtherChanges: (funding: SignedOperation) => Change[],
+  ): Promise<SignedOperation> {
+    const { context } = this;
+    const { network, state } = context;
+    const terms = await context.chooseTerms(context.owner, () => false);
+    const funding = await context.signOperation({ kind: "fund", locks: [{ terms, amount }] });
+    const id = this.#computeLockId(funding);
+    await state.write([
+      state.fundings.set(id, funding),
+      state.locks.set(id, { lock: computeFundedLock(network.networkId, funding), proof: undefined, nextOffset: 0n }),
+      ...listOtherChanges(funding),
+      ...state.history.addEntry({ id, kind: "top_up", amount }),
+    ]);
+    return funding;
+  }
+
+  async #submitFunding(funding: SignedOperation): Promise<LedgerOutcome> {
     const { ledger, state } = this.context;
+    const lockId = this.#computeLockId(funding);
+    // The tables also hold what the store has failed to write.
+    await state.awaitDurability();
     const { outcome } = await ledger.submitOperation(funding);
     if (!state.fundings.entries.has(lockId)) return outcome;
     const { available } = state.getSummary();

@@ -17,6 +17,7 @@ import { computeRecoveryDelayMillis } from "./wallet-clock.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
+import { expireRequests } from "./wallet-requests.js";
 import { getMaximum, getMinimum, getSpend, listHeldInputs, paysOwner, type WalletState } from "./wallet-state.js";
 
 const RETENTION_MILLIS = 24n * 3_600_000n;
@@ -64,7 +65,12 @@ export class Refresh {
    */
   async run(): Promise<Reading> {
     const { state, ledger } = this;
-    await state.write([state.clock.setTime(await ledger.getTimeMillis()), ...this.#correctFutureTimes()]);
+    const timeMillis = await ledger.getTimeMillis();
+    await state.write([
+      ...expireRequests(state, timeMillis),
+      state.clock.setTime(timeMillis),
+      ...this.#correctFutureTimes(),
+    ]);
     const account = await ledger.getAccountDetails(this.owner);
     const fundsByCommittee = new Map(
       await Promise.all(
@@ -281,16 +287,12 @@ export class Refresh {
   }
 
   #deleteOldRecords(): Change[] {
-    const { payments, requests, clock } = this.state;
-    const minTimeMillis = clock.timeMillis - RETENTION_MILLIS;
-    return [
-      ...[...payments.entries]
-        .filter(([, { state, signedAtMillis }]) => state === "resolved" && signedAtMillis < minTimeMillis)
-        .map(([key]) => payments.delete(key)),
-      ...[...requests.entries]
-        .filter(([, { answeredAtMillis }]) => answeredAtMillis !== undefined && answeredAtMillis < minTimeMillis)
-        .map(([key]) => requests.delete(key)),
-    ];
+    const { payments, clock } = this.state;
+    return [...payments.entries]
+      .filter(
+        ([, { state, signedAtMillis }]) => state === "resolved" && signedAtMillis < clock.timeMillis - RETENTION_MILLIS,
+      )
+      .map(([key]) => payments.delete(key));
   }
 
   async #resynchronizeOffsets(statuses: readonly LockStatus[]): Promise<void> {

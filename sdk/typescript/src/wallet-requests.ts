@@ -2,24 +2,34 @@ import { encode, type Hex, varint } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import { computeOperationId, type SignedOperation } from "./ledger.js";
 import type { Lock } from "./objects.js";
+import type { Change } from "./store.js";
 import { WalletError } from "./wallet-error.js";
 import type { WalletState } from "./wallet-state.js";
 
 const MAX_REQUEST_ID_LENGTH = 64;
+/** Twice the promised 24 h, because ledger time runs fast after an outage. */
+const RETENTION_MILLIS = 48n * 3_600_000n;
 
 export type RequestOptions = {
   /** 1 to 64 characters that the caller chooses, such as an order number. All calls with one ID have one effect. */
   requestId?: string;
 };
 
-export function createRequestKey(requestId: string | undefined): string {
+export function createRequestKey({ requests }: WalletState, requestId: string | undefined): string {
   if (typeof requestId !== "string") {
     throw new TypeError(`the option requestId must be a string, such as an order number, got type=${typeof requestId}`);
   }
   if (!(requestId.length > 0 && requestId.length <= MAX_REQUEST_ID_LENGTH)) {
     throw new RangeError(`requestId must be a string of 1 to ${MAX_REQUEST_ID_LENGTH} characters, got "${requestId}"`);
   }
-  return `requestId=${requestId}`;
+  const requestKey = `requestId=${requestId}`;
+  // UTF-8 replaces every unpaired surrogate. Only IndexedDB has kept such an ID of an earlier release unchanged.
+  if (/\p{Surrogate}/u.test(requestId) && !requests.entries.has(requestKey)) {
+    throw new RangeError(
+      "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character",
+    );
+  }
+  return requestKey;
 }
 
 export function createReuseError(requestKey: string): WalletError {
@@ -31,6 +41,20 @@ export async function markAnswered(state: WalletState, requestKey: string): Prom
   const request = state.requests.entries.get(requestKey);
   if (request !== undefined)
     await state.write([state.requests.set(requestKey, { ...request, answeredAtMillis: state.clock.timeMillis })]);
+}
+
+/**
+ * Call this before the wallet's clock takes `timeMillis`. An answer bears the time of the last synchronization, which may be any
+ * amount earlier, so its retention starts at the next one: just below `timeMillis`, which tells it from later answers.
+ */
+export function expireRequests({ requests, clock }: WalletState, timeMillis: bigint): Change[] {
+  return [...requests.entries].flatMap(([key, request]) => {
+    const { answeredAtMillis } = request;
+    if (answeredAtMillis === undefined) return [];
+    if (answeredAtMillis >= clock.timeMillis)
+      return requests.set(key, { ...request, answeredAtMillis: timeMillis - 1n });
+    return answeredAtMillis < timeMillis - RETENTION_MILLIS ? requests.delete(key) : [];
+  });
 }
 
 /** Returns the lock of a wallet's own funding, which has exactly one. */

@@ -34,6 +34,23 @@ async function sendAccount(context: WalletContext, recipient: Hex): Promise<Hex[
   return [id];
 }
 
+function sumFunds(context: WalletContext): bigint {
+  const { spendable, pending, unsettled, awaitingReclaim, account, reserved } = context.getBalance();
+  return spendable + pending + unsettled + awaitingReclaim + account + reserved;
+}
+
+/**
+ * No query shows a top-up or a credit in transit until its batch is sealed, so this reads the funds again after the open batch. A
+ * further top-up in the meantime would be a new movement of the account.
+ */
+async function verifyEmptyWallet({ context, synchronize }: TransferSender): Promise<boolean> {
+  const { ledger, owner } = context;
+  const movementCount = await ledger.getMovementCount(owner);
+  await ledger.awaitOpenBatch();
+  await synchronize();
+  return sumFunds(context) === 0n && (await ledger.getMovementCount(owner)) === movementCount;
+}
+
 /** Sends whatever can move, until the wallet is empty or `deadline` has passed. It needs no state, so it can be repeated. */
 export async function sweepWallet(
   transfers: TransferSender,
@@ -46,16 +63,16 @@ export async function sweepWallet(
   const ids: Hex[] = [];
   await transfers.synchronize();
   for (let roundIndex = 0; ; roundIndex++) {
-    // Coins that return during a synchronization are in no amount until the next one.
-    const wasSettled = context.getBalance().unsettled === 0n;
     ids.push(...(await sendLocks(transfers, recipient)), ...(await sendAccount(context, recipient)));
     await transfers.synchronize();
-    const { spendable, pending, unsettled, awaitingReclaim, account, reserved } = context.getBalance();
-    const movingAmount = spendable + pending + unsettled + account;
-    if ((movingAmount === 0n && wasSettled) || deadline.remainingMillis === 0) {
+    const isEmpty = sumFunds(context) === 0n && (await verifyEmptyWallet(transfers));
+    const remainingAmount = sumFunds(context);
+    const { awaitingReclaim, reserved } = context.getBalance();
+    const isBlocked = remainingAmount === awaitingReclaim + reserved || deadline.remainingMillis === 0;
+    if (isEmpty || (remainingAmount > 0n && isBlocked)) {
       const entries = ids.flatMap((id) => context.state.history.findEntry(id) ?? []);
       const sentAmount = sumAmounts(entries.filter(({ status }) => status === "completed"));
-      return { sentAmount, remainingAmount: movingAmount + awaitingReclaim + reserved };
+      return { sentAmount, remainingAmount };
     }
     await sleep(Math.min(computeBackoffMillis(roundIndex), deadline.remainingMillis));
   }

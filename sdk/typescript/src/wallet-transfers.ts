@@ -3,12 +3,14 @@ import { generateHex } from "./crypto.js";
 import type { Refused } from "./gateway.js";
 import { amountCodec, computeSpendId, type LockTerms, type Payment, type Spend, sumAmounts } from "./objects.js";
 import { validatePublicKey } from "./public-key.js";
-import { isRetryable } from "./refusals.js";
+import { isRetryable, type RefusalCode } from "./refusals.js";
 import { Deadline } from "./retry.js";
+import { CallError } from "./transport.js";
 import { verifyCertificate } from "./verifier.js";
 import type { Certificate } from "./votes.js";
-import { sumUnspentCoins } from "./wallet-balance.js";
+import { isConsumed } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
+import { WalletError } from "./wallet-error.js";
 import { reachesPayee } from "./wallet-refresh.js";
 import { createRequestKey, createReuseError, markAnswered, type RequestOptions } from "./wallet-requests.js";
 import type { Selection } from "./wallet-selection.js";
@@ -21,7 +23,7 @@ export type TransferOutcome = { spendId: Hex } & ({ kind: "accepted" } | { kind:
 
 /** Signs spends to new locks, and submits them until the ledger has them or a gateway refuses them. */
 export class TransferSender {
-  /** `submitPending` skips these transfers, because a refusal is final only if nobody else has sent the spend. */
+  /** `submitPending` skips these transfers, whose first submission is running. */
   readonly #sendingRecordKeys = new Set<string>();
 
   constructor(
@@ -34,11 +36,13 @@ export class TransferSender {
     const { context } = this;
     encode(amountCodec, amount);
     const owner = validatePublicKey(recipient);
-    const requestKey = createRequestKey(options?.requestId);
+    const requestKey = createRequestKey(context.state, options?.requestId);
     const select = () => this.spends.selectInputs(amount);
     const startTransfer = async () => {
       const terms = await context.chooseTerms(owner, ({ id }) => select()[0]?.provenLock.lock.terms.committeeId === id);
-      return (await this.sendInputs(select, terms, requestKey)) as TransferOutcome;
+      const answer = (await this.sendInputs(select, terms, requestKey)) as TransferOutcome;
+      const spend = context.state.requests.entries.get(requestKey)?.transfer as Spend;
+      return answer.kind === "refused" ? this.#readOutcome(spend, answer.code) : answer;
     };
     return context.queues.runInOrder(requestKey, async () => {
       const request = context.state.requests.entries.get(requestKey);
@@ -52,7 +56,10 @@ export class TransferSender {
     });
   }
 
-  /** Returns `undefined` if `select`, which runs when no other spend is being signed, finds no inputs. */
+  /**
+   * Returns `undefined` if `select`, which runs when no other spend is being signed, finds no inputs. A refusal is a gateway's and
+   * proves nothing, because that gateway holds the signed spend.
+   */
   async sendInputs(select: () => readonly Selection[] | undefined, terms: LockTerms, requestKey?: string) {
     const { state } = this.context;
     const nonce = generateHex(16);
@@ -73,9 +80,7 @@ export class TransferSender {
     const { state } = this.context;
     return [...state.payments.entries].filter(
       ([key, record]) =>
-        record.state === "transfer" &&
-        !this.#sendingRecordKeys.has(key) &&
-        sumUnspentCoins(state, getSpend(record)) === sumAmounts(getSpend(record).inputs),
+        record.state === "transfer" && !this.#sendingRecordKeys.has(key) && !isConsumed(state, getSpend(record)),
     );
   }
 
@@ -85,35 +90,43 @@ export class TransferSender {
     await Promise.all(transfers.map(([key, { payment }]) => this.#submitTransfer(key, payment)));
   }
 
-  /** The coins are read before the decision, so consumed coins without a decision belong to another spend. */
   async #repeatTransfer(spend: Spend): Promise<TransferOutcome> {
-    const { ledger, network, state } = this.context;
-    const spendId = computeSpendId(network.networkId, spend);
+    const { state } = this.context;
     await state.awaitDurability();
     const record = state.payments.entries.get(spend.paymentId.nonce);
-    if (record?.state === "transfer") {
-      // A refusal is not final, because an earlier attempt may still settle.
-      const { kind } = await this.#submitTransfer(spend.paymentId.nonce, record.payment);
-      if (kind !== "refused") return { spendId, kind };
+    if (record === undefined || isConsumed(state, spend)) return this.#readOutcome(spend, "conflict");
+    const answer = await this.#submitTransfer(spend.paymentId.nonce, record.payment);
+    return answer.kind === "refused" ? this.#readOutcome(spend, answer.code) : answer;
+  }
+
+  /** The coins are read before the decision, so consumed coins without a decision belong to another spend. */
+  async #readOutcome(spend: Spend, code: RefusalCode): Promise<TransferOutcome> {
+    const { ledger, network, state } = this.context;
+    const spendId = computeSpendId(network.networkId, spend);
+    try {
+      await this.synchronize();
+      const wasConsumed = isConsumed(state, spend);
+      if (reachesPayee(await ledger.getSpendStatus(spend))) return { spendId, kind: "accepted" };
+      if (wasConsumed) return { spendId, kind: "refused", code };
+    } catch (error) {
+      // A `WalletError` of the synchronization concerns another operation.
+      if (!(error instanceof CallError || error instanceof WalletError)) throw error;
     }
-    await this.synchronize();
-    const isConsumed = sumUnspentCoins(state, spend) < sumAmounts(spend.inputs);
-    if (reachesPayee(await ledger.getSpendStatus(spend))) return { spendId, kind: "accepted" };
-    return isConsumed ? { spendId, kind: "refused", code: "conflict" } : { spendId, kind: "pending" };
+    return { spendId, kind: "pending" };
   }
 
   async #submitTransfer(recordKey: string, payment: Payment): Promise<TransferOutcome> {
-    const { gateways, isRelayed, network, state } = this.context;
+    const { gateways, network, state } = this.context;
     const { spend } = payment.signedSpend;
     const expectedAmount = sumAmounts(spend.inputs);
-    const request = { credential: undefined, payment, expectedAmount, extraVotes: 0, includeCertificate: isRelayed };
+    const request = { credential: undefined, payment, expectedAmount, extraVotes: 0, includeCertificate: true };
     const outcome = await gateways.submitPayment(request, new Deadline(TRANSFER_TIMEOUT_MILLIS));
     const spendId = computeSpendId(network.networkId, spend);
     if (outcome.kind === "refused" && !isRetryable(outcome.code)) {
       await state.write(state.abandonTransfer(recordKey));
       return { spendId, ...outcome };
     }
-    const isAccepted = outcome.kind === "accepted" && (!isRelayed || this.#certifies(outcome.certificate, spendId));
+    const isAccepted = outcome.kind === "accepted" && this.#certifies(outcome.certificate, spendId);
     return { spendId, kind: isAccepted ? "accepted" : "pending" };
   }
 

@@ -1,6 +1,7 @@
 import { computeBackoffMillis, sleepInBackground } from "./retry.js";
 import type { Balance } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
+import type { LockFunder } from "./wallet-funding.js";
 
 const MIN_DELAY_MILLIS = 250;
 const MAX_DELAY_MILLIS = 60_000;
@@ -18,7 +19,7 @@ export type WatchOptions = {
   locksAccount?: boolean;
 };
 
-type WatchedWallet = { synchronize(): Promise<Balance>; fund(amount: bigint): Promise<unknown> };
+type WatchedWallet = { synchronize(): Promise<Balance> };
 
 /** Synchronizes a wallet when the ledger reports money, after each of the wallet's own calls, and on a timer. */
 export class WalletWatcher {
@@ -32,6 +33,7 @@ export class WalletWatcher {
   constructor(
     readonly context: WalletContext,
     readonly wallet: WatchedWallet,
+    readonly funder: LockFunder,
   ) {
     void this.#runRounds();
   }
@@ -67,7 +69,10 @@ export class WalletWatcher {
     const { context, wallet } = this;
     const { account } = await wallet.synchronize();
     for (const { id } of context.knownCommittees) void this.#watchCommittee(id);
-    if (this.options.locksAccount && account > 0n) await wallet.fund(account);
+    if (this.options.locksAccount && account > 0n) {
+      await context.runLedgerTask(() => this.funder.lockAccountFunds(account));
+      this.wake();
+    }
     const balance = context.getBalance();
     this.options.onBalance?.(balance);
     return balance.pending + balance.unsettled === 0n;

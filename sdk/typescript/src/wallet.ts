@@ -131,7 +131,7 @@ export class Wallet {
    * unless the wallet has paid from the lock.
    */
   fund(amount: bigint, options: RequestOptions = {}): Promise<Hex> {
-    return this.#wakeWatcherAfter(this.#context.runLedgerTask(() => this.#funder.fundLock(amount, options)));
+    return this.#wakeWatcherAfter(this.#funder.fundLock(amount, options));
   }
 
   /**
@@ -152,7 +152,10 @@ export class Wallet {
     return this.#wakeWatcherAfter(this.#transfers.sendAmount(recipient, amount, options));
   }
 
-  /** Sends all locks and the account to `recipient`, so that a lost device's copy of this key is worthless. */
+  /**
+   * Sends all locks and the account to `recipient`, so that a lost device's copy of this key is worthless. It reports that nothing
+   * remains only after the ledger's open batch has ended, even if that is after `timeoutMillis`.
+   */
   async sweep(recipient: string, timeoutMillis = DEFAULT_SWEEP_TIMEOUT_MILLIS): Promise<SweepResult> {
     return sweepWallet(this.#transfers, recipient, new Deadline(timeoutMillis));
   }
@@ -188,7 +191,7 @@ export class Wallet {
    * the coins of failed taps return to the wallet instead of its account. A second call replaces the options.
    */
   watch(options: WatchOptions = {}): void {
-    this.#watcher ??= new WalletWatcher(this.#context, this);
+    this.#watcher ??= new WalletWatcher(this.#context, this, this.#funder);
     this.#watcher.options = options;
   }
 

@@ -44,7 +44,7 @@ function extractSample(context: TestContext, version: string) {
   };
 }
 
-for (const version of ["0.1.0", "0.2.0"]) {
+for (const version of ["0.1.0", "0.2.0", "0.3.0"]) {
   test(`a wallet of ${version} keeps its offset, its invoices and its pending transfer`, async (context) => {
     const { directory, network, accepted } = extractSample(context, version);
     const transport = new MockNetwork();
@@ -82,3 +82,18 @@ for (const version of ["0.1.0", "0.2.0"]) {
     assert.equal((await terminal.getTap(failed.signedSpend.spend.paymentId))?.state, "reversed");
   });
 }
+
+test("a wallet of 0.3.0 keeps the request ID of its pending transfer", async (context) => {
+  const { directory, network, accepted } = extractSample(context, "0.3.0");
+  const transport = new MockNetwork();
+  const wallet = await Wallet.open(network, join(directory, "wallet"), { transport });
+  context.after(() => wallet.close());
+  for (const { lock } of accepted.locks) {
+    transport.statuses.push(createLockStatus(wallet.publicKey, lock.amount, lock.terms, lock.fundingId));
+  }
+  transport.startGateways();
+
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" })).kind, "accepted");
+  assert.equal(wallet.getBalance().spendable, 9_300n);
+  assert.equal(transport.statuses[0]?.spentAmount, 400n);
+});

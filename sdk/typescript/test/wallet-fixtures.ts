@@ -18,7 +18,7 @@ import {
 } from "../src/objects.js";
 import { SigningKey } from "../src/signer.js";
 import { CallError, type Endpoint, type Method } from "../src/transport.js";
-import { computeVoteRoot, type Evidence, type SignedRoot } from "../src/votes.js";
+import { type Certificate, computeVoteRoot, type Evidence, type SignedRoot } from "../src/votes.js";
 import { Wallet } from "../src/wallet.js";
 import { getMaximum } from "../src/wallet-state.js";
 import { createDirectory, failCall, MockTransport, NETWORK_FILE } from "./fixtures.js";
@@ -26,8 +26,9 @@ import { ANCHORS, LEDGER_KEY } from "./vectors.js";
 
 export const [SUBMIT_OPERATIONS, GET_SPEND_STATUSES, SUBMIT_PAYMENTS, RELEASE_COINS] = [301, 318, 400, 409];
 export const [GET_ACCOUNT_DETAILS, GET_SPEND_DETAILS] = [327, 328];
-const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
-const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
+export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
+export const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
+export const [GET_STATUS, GET_MOVEMENTS] = [311, 329];
 const GET_ANNOUNCEMENTS = 12;
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
@@ -98,6 +99,21 @@ export function createDetails(fields: Partial<SpendDetails>): SpendDetails {
   return { ...status, ...amounts, ...refunds, isPriorityClaim: false, reservedUntilHeight: 0n, ...fields };
 }
 
+function signVote(signer: SigningKey, spendIds: readonly Hex[], spendIndex: number): SignedRoot {
+  const tree = { kind: "vote", spendIndex } as const;
+  const message = computeHash(networkId, "vote", computeVoteRoot(networkId, tree, spendIds));
+  return { operator: signer.publicKey, signature: signer.sign(message), tree };
+}
+
+function createCertificate({ signedSpend }: Payment): Certificate {
+  const { spend } = signedSpend;
+  const signers = OPERATOR_SIGNERS.slice(7 * spend.committeeId, 7 * spend.committeeId + 5);
+  return {
+    spends: [signedSpend],
+    roots: signers.map((signer) => signVote(signer, [computeSpendId(networkId, spend)], 0)),
+  };
+}
+
 class MockOperator {
   readonly records: { lockId: Hex; start: bigint; end: bigint; spendId: Hex }[] = [];
   isDown = false;
@@ -150,6 +166,7 @@ export class MockNetwork extends MockTransport {
   #creditInTransit = 0n;
 
   migrationEndKeyHash = 1n << 32n;
+  movementCount = 0n;
 
   constructor() {
     super({});
@@ -167,6 +184,28 @@ export class MockNetwork extends MockTransport {
       }),
       [SUBMIT_OPERATIONS]: (submission: Uint8Array) => this.#runOperation(submission),
       [WATCH_FUNDS]: () => ({ isCollecting: false, returnBalance: 0n, returnedTotal: 0n, newLocks: [] }),
+      [GET_STATUS]: (minSealedHeight: bigint) => {
+        if (this.#height < minSealedHeight) this.sealBatches(1n);
+        const header = {
+          height: this.#height,
+          timeMillis: 1n,
+          previousHash: networkId,
+          lockRoot: networkId,
+          contentRoot: networkId,
+        };
+        const counts = { backlogBytes: 0n, certificateCount: 0n, liveLockCount: 0n, queuedReclaimCount: 0n };
+        return {
+          signedHeader: { header, confirmed: false, signature: "00".repeat(64) },
+          confirmedHeight: 0n,
+          ...counts,
+        };
+      },
+      [GET_MOVEMENTS]: ({ account }: { account: Hex }) => ({
+        account,
+        newestIndex: this.movementCount,
+        netAmount: 0n,
+        entryCount: 0,
+      }),
       [GET_ANNOUNCEMENTS]: () => [],
       [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
       [GET_OWNER_LOCKS]: ({ committeeId }: { committeeId: number }) => ({
@@ -207,7 +246,9 @@ export class MockNetwork extends MockTransport {
 
   startGateways(): void {
     this.handlers[SUBMIT_PAYMENTS] = ([{ payment }]: [PaymentRequest]) => [
-      this.submit(payment) ? { kind: "accepted" } : { kind: "refused", code: "conflict" },
+      this.submit(payment)
+        ? { kind: "accepted", certificate: createCertificate(payment) }
+        : { kind: "refused", code: "conflict" },
     ];
     this.handlers[RELEASE_COINS] = (orders: ReleaseOrder[]) => orders.map((order) => this.#releaseCoins(order));
   }
@@ -247,11 +288,7 @@ export class MockNetwork extends MockTransport {
     const [first, second] = [createSpend(1n), createSpend(2n)];
     const spendIds = [first, second].map((spend) => computeSpendId(networkId, spend));
     for (const signer of operatorIndexes.map((index) => OPERATOR_SIGNERS[index] as SigningKey)) {
-      const roots = [0, 1].map((spendIndex): SignedRoot => {
-        const tree = { kind: "vote", spendIndex } as const;
-        const message = computeHash(networkId, "vote", computeVoteRoot(networkId, tree, spendIds));
-        return { operator: signer.publicKey, signature: signer.sign(message), tree };
-      });
+      const roots = [0, 1].map((spendIndex) => signVote(signer, spendIds, spendIndex));
       this.convictions.push({ first, second, roots });
     }
   }

@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { PaymentRequest } from "../src/gateway.js";
+import type { LockStatus } from "../src/ledger.js";
+import { Store } from "../src/store.js";
 import { ANCHORS } from "./vectors.js";
-import { createReceipt, createWallet, SUBMIT_OPERATIONS } from "./wallet-fixtures.js";
+import { createReceipt, createWallet, SUBMIT_OPERATIONS, SUBMIT_PAYMENTS } from "./wallet-fixtures.js";
 
 for (const settlesFirst of [false, true]) {
   test(`sends with one request ID pay once, with settlesFirst=${settlesFirst}`, async (context) => {
@@ -46,4 +49,77 @@ test("a send without a request ID is refused and signs nothing", async (context)
     await assert.rejects(wallet.send(ANCHORS.ledgerKey, 400n, options as never), /TypeError: the option requestId/);
   }
   assert.equal(wallet.getBalance().spendable, 1_000n);
+});
+
+const ORDER = [ANCHORS.ledgerKey, 400n, { requestId: "order-1" }] as const;
+const BATCHES_PER_HOUR = 3_600n;
+
+test("request IDs last 24 h from their result, however old the last synchronization was, and then expire", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.sealBatches(100n * BATCHES_PER_HOUR);
+  const results = [await wallet.send(...ORDER), await wallet.fund(500n, { requestId: "top-up" })];
+  const restarted = await openAfterCrash();
+  for (const hourCount of [0n, 12n, 12n]) {
+    transport.sealBatches(hourCount * BATCHES_PER_HOUR);
+    await restarted.synchronize();
+  }
+  assert.deepEqual([await restarted.send(...ORDER), await restarted.fund(500n, { requestId: "top-up" })], results);
+
+  for (const hourCount of [1n, 25n, 25n]) {
+    transport.sealBatches(hourCount * BATCHES_PER_HOUR);
+    await restarted.synchronize();
+  }
+  assert.notDeepEqual(await restarted.send(...ORDER), results[0]);
+});
+
+test("a funding that the store has failed to write is never submitted", async (context) => {
+  const { wallet, transport } = await createWallet(context);
+  const write = context.mock.method(Store.prototype, "write", () => Promise.reject(new Error("ENOSPC")));
+  await assert.rejects(wallet.fund(500n, { requestId: "top-up" }), /ENOSPC/);
+  await assert.rejects(wallet.synchronize(), /ENOSPC/);
+  write.mock.restore();
+
+  assert.deepEqual(transport.getCalls(SUBMIT_OPERATIONS), []);
+});
+
+test("a request ID keeps its identity or is refused", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  for (const requestId of ["gift \uD83C", "\uDF81 gift", "\uDF81\uD83C"]) {
+    await assert.rejects(wallet.send(ANCHORS.ledgerKey, 10n, { requestId }), /RangeError.*unpaired surrogate/);
+    await assert.rejects(wallet.fund(10n, { requestId }), /RangeError.*unpaired surrogate/);
+  }
+  const requestIds = ["", " ", "?", "\0", "\u00A0", "\uFEFF", "\uFFFD", "\u{1F381}"].map((prefix) => `${prefix}gift`);
+  for (const requestId of requestIds) await wallet.send(ANCHORS.ledgerKey, 10n, { requestId });
+  const restarted = await openAfterCrash();
+  for (const requestId of requestIds) await restarted.send(ANCHORS.ledgerKey, 10n, { requestId });
+
+  assert.equal(restarted.getBalance().spendable, 920n);
+});
+
+for (const answer of [{ kind: "refused", code: "conflict" }, { kind: "accepted" }]) {
+  test(`a transfer is pending after a gateway's unproven answer ${answer.kind}, until the ledger has it`, async (context) => {
+    const { wallet, transport } = await createWallet(context, 1_000n);
+    transport.handlers[SUBMIT_PAYMENTS] = () => [answer];
+    assert.equal((await wallet.send(...ORDER)).kind, "pending");
+
+    transport.handlers[SUBMIT_PAYMENTS] = ([{ payment }]: [PaymentRequest]) => {
+      transport.submit(payment);
+      return [{ kind: "refused", code: "conflict" }];
+    };
+    assert.equal((await wallet.send(...ORDER)).kind, "accepted");
+  });
+}
+
+test("a transfer is refused once another spend has consumed its coins, which merged gaps do not show", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context, 1_000n);
+  transport.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "refused", code: "conflict" }];
+  const status = Object.assign(statuses[0] as LockStatus, { spentRanges: [{ start: 0n, end: 500n }] });
+  status.spentAmount = 100n;
+  const { spendId, kind } = await wallet.send(...ORDER);
+  assert.deepEqual([kind, (await wallet.send(...ORDER)).kind], ["pending", "pending"]);
+
+  status.spentAmount = 500n;
+  assert.deepEqual(await wallet.send(...ORDER), { spendId, kind: "refused", code: "conflict" });
 });

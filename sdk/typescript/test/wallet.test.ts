@@ -126,14 +126,14 @@ test("a pending transfer is repeated with the same bytes after a crash, until th
   assert.deepEqual(listPayments(), Array(laterCount).fill(listPayments()[0]));
 });
 
-test("a refused transfer is never sent again, also by a concurrent synchronization", async (context) => {
+test("a transfer that a gateway refuses is sent by no later or concurrent synchronization", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
   transport.handlers[SUBMIT_PAYMENTS] = async () => {
     transport.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "accepted" }];
     await wallet.synchronize();
     return [{ kind: "refused", code: "lock_expired" }];
   };
-  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" })).kind, "refused");
+  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" })).kind, "pending");
   await (await openAfterCrash()).synchronize();
 
   assert.equal(transport.getCalls(SUBMIT_PAYMENTS).length, 1);

@@ -2,6 +2,7 @@ package org.signonce.client;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -31,12 +32,9 @@ record BlockingLoop(ProductionEnvironment environment) {
 
     /** Throws {@link CallFailedException} with {@code TIMEOUT} after {@code timeout}; the operation continues. */
     <T> T await(Supplier<CompletableFuture<T>> operation, Duration timeout) {
-        CompletableFuture<Completion<T>> finished = environment.submit(callback -> {
-            CompletableFuture<T> result = operation.get();
-            var _ = result.whenComplete((_, _) -> callback.accept(new Completion<>(result)));
-        });
         try {
-            return finished.get(timeout.toNanos(), TimeUnit.NANOSECONDS)
+            return startOperation(operation)
+                    .get(timeout.toNanos(), TimeUnit.NANOSECONDS)
                     .result()
                     .get();
         } catch (ExecutionException exception) {
@@ -47,5 +45,21 @@ record BlockingLoop(ProductionEnvironment environment) {
             Thread.currentThread().interrupt();
             throw new CallFailedException(ErrorCode.UNAVAILABLE, "interrupted; the operation continues");
         }
+    }
+
+    /** Like {@link #await(Supplier)}, but an interrupt only stays set on the thread. */
+    <T> T awaitUninterruptibly(Supplier<CompletableFuture<T>> operation) {
+        try {
+            return startOperation(operation).join().result().join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+        }
+    }
+
+    private <T> CompletableFuture<Completion<T>> startOperation(Supplier<CompletableFuture<T>> operation) {
+        return environment.submit(callback -> {
+            CompletableFuture<T> result = operation.get();
+            var _ = result.whenComplete((_, _) -> callback.accept(new Completion<>(result)));
+        });
     }
 }

@@ -133,7 +133,10 @@ public final class Wallet implements AutoCloseable {
         return loop.await(() -> agent.sendAll(payouts, requestId));
     }
 
-    /** Moves the locks and the account to the key of a new wallet, as after the loss of a phone. Repeat it while funds remain. */
+    /**
+     * Moves the locks and the account to the key of a new wallet, as after the loss of a phone. Repeat it while funds remain. It
+     * reports that none remain only after the ledger's open batch has ended.
+     */
     public Sweep sweep(PublicKey recipient) {
         return loop.await(() -> agent.sweep(recipient));
     }
@@ -150,10 +153,11 @@ public final class Wallet implements AutoCloseable {
 
     /**
      * Moves {@code amount} from the wallet's account into a new lock, which is spendable once it is confirmed. After a {@link
-     * CallFailedException}, a call with the same amount completes that funding.
+     * CallFailedException}, a call with the same amount completes that funding. An interrupt does not end this call, because
+     * a repetition could not find a funding that has completed in the meantime.
      */
     public Lock fund(long amount) {
-        return loop.await(() -> agent.fund(amount));
+        return loop.awaitUninterruptibly(() -> agent.fund(amount));
     }
 
     /** Like {@link #fund(long)}. All calls with one {@code requestId} create one lock. */

@@ -145,6 +145,21 @@ class WalletRespendSystemTest {
         awaitSpendable(replacement, 300);
     }
 
+    /** A retryable exception would make the caller repeat a funding that has completed and left no request. */
+    @Test
+    void interruptedFundWithoutARequestIdReturnsItsLock() throws Exception {
+        Wallet wallet = createWallet(ClusterExtension.generateKey(), CONFIG);
+        CLUSTER.issueFunds(wallet.getPublicKey(), 1_000);
+
+        Thread.currentThread().interrupt();
+        try {
+            assertThat(wallet.fund(300).amount()).isEqualTo(300);
+        } finally {
+            assertThat(Thread.interrupted()).isTrue();
+        }
+        assertThat(wallet.refresh().account()).isEqualTo(700);
+    }
+
     private static Wallet createWallet(SigningKey key, WalletConfig config) throws Exception {
         return CLUSTER.closeAfterTest(
                 Wallet.create(CLUSTER.getNetwork(), CLUSTER.createDirectory("wallet"), key, config));

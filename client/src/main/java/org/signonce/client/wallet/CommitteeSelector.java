@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.PartitionKey;
@@ -59,6 +60,12 @@ public final class CommitteeSelector {
 
     Committee getCommittee(int committeeId) {
         return Objects.requireNonNull(committees.get(committeeId), "committee");
+    }
+
+    /** Returns whether k members of the spend's committee have a valid vote in {@code certificate}. */
+    boolean hasQuorum(Certificate certificate) {
+        Committee committee = committees.get(certificate.spend().committeeId());
+        return committee != null && certificate.findVoters(committee).size() >= committee.threshold();
     }
 
     private long countConvictions(int committeeId) {

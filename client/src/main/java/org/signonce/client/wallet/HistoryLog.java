@@ -10,22 +10,29 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
 
-/** The newest finished spends and received locks of a wallet. It also answers the repetition of a finished transfer. */
+/** The newest finished spends and received locks of a wallet. It also answers the repetition of a finished transfer, and holds the digest of each payout list. */
 final class HistoryLog {
     static final int MAX_RECORDS = 200_000;
 
     private static final String LOG_NAME = "history";
-    private static final int VERSION = 1;
+
+    /** The first byte of a record tells its kind and version. */
+    private static final int ENTRY_FORMAT = 1;
+
+    private static final int PAYOUT_DIGEST_FORMAT = 2;
 
     private final NetworkId networkId;
     private final LogSeal seal;
     private final RecordLog log;
     private final SequencedMap<Key, Long> positionsByKey = new LinkedHashMap<>();
+    private final SequencedMap<Key, Hash> payoutDigestsByKey = new LinkedHashMap<>();
 
     /** The nonce of a transfer's payment ID, or the start of any other entry's ID. It precedes the record, for a fast replay. */
     private record Key(long high, long low) {
@@ -34,8 +41,11 @@ final class HistoryLog {
         }
 
         static Key readFrom(ByteReader reader) {
-            reader.expectVersion("history record", VERSION);
             return new Key(reader.readLong(), reader.readLong());
+        }
+
+        ByteWriter beginRecord(int format) {
+            return new ByteWriter().writeByte(format).writeLong(high).writeLong(low);
         }
     }
 
@@ -43,9 +53,17 @@ final class HistoryLog {
         this.networkId = networkId;
         this.seal = new LogSeal(environment, LOG_NAME);
         this.log = seal.getLog();
-        log.replay(
-                log.getStartPosition(),
-                entry -> addPosition(Key.readFrom(new ByteReader(networkId, entry.payload())), entry.position()));
+        log.replay(log.getStartPosition(), entry -> {
+            ByteReader reader = new ByteReader(networkId, entry.payload());
+            int format = reader.readByte();
+            switch (format) {
+                case ENTRY_FORMAT -> addPosition(Key.readFrom(reader), entry.position());
+                case PAYOUT_DIGEST_FORMAT -> addPayoutDigest(Key.readFrom(reader), Hash.readFrom(reader));
+                default ->
+                    throw new DecodeException(
+                            "history record version=%d is not in [1, %d]".formatted(format, PAYOUT_DIGEST_FORMAT));
+            }
+        });
     }
 
     /** Ignores a repetition, which follows a crash before the wallet's next checkpoint. */
@@ -55,9 +73,8 @@ final class HistoryLog {
                 ? Key.ofTransfer(spend.paymentId())
                 : new Key(record.entry().id().word0(), record.entry().id().word1());
         if (!positionsByKey.containsKey(key)) {
-            ByteWriter writer =
-                    new ByteWriter().writeByte(VERSION).writeLong(key.high()).writeLong(key.low());
-            addPosition(key, log.append(writer.write(record).toByteArray()));
+            addPosition(
+                    key, log.append(key.beginRecord(ENTRY_FORMAT).write(record).toByteArray()));
             seal.scheduleUpdate();
         }
     }
@@ -65,6 +82,17 @@ final class HistoryLog {
     Optional<CompletableFuture<HistoryRecord>> findTransfer(PaymentId paymentId) {
         return Optional.ofNullable(positionsByKey.get(Key.ofTransfer(paymentId)))
                 .map(this::readRecord);
+    }
+
+    Optional<Hash> findPayoutDigest(PaymentId listId) {
+        return Optional.ofNullable(payoutDigestsByKey.get(Key.ofTransfer(listId)));
+    }
+
+    void appendPayoutDigest(PaymentId listId, Hash digest) {
+        Key key = Key.ofTransfer(listId);
+        log.append(key.beginRecord(PAYOUT_DIGEST_FORMAT).write(digest).toByteArray());
+        addPayoutDigest(key, digest);
+        seal.scheduleUpdate();
     }
 
     /** Returns up to {@code limit} listed records, newest first. */
@@ -108,6 +136,7 @@ final class HistoryLog {
     private CompletableFuture<HistoryRecord> readRecord(long position) {
         return Futures.<byte[]>capture(callback -> log.read(position, callback)).thenApply(payload -> {
             ByteReader reader = new ByteReader(networkId, payload);
+            reader.expectVersion("history record", ENTRY_FORMAT);
             Key.readFrom(reader);
             return reader.readFully(HistoryRecord::readFrom);
         });
@@ -117,6 +146,13 @@ final class HistoryLog {
         positionsByKey.put(key, position);
         if (positionsByKey.size() > MAX_RECORDS) {
             positionsByKey.pollFirstEntry();
+        }
+    }
+
+    private void addPayoutDigest(Key key, Hash digest) {
+        payoutDigestsByKey.put(key, digest);
+        if (payoutDigestsByKey.size() > MAX_RECORDS) {
+            payoutDigestsByKey.pollFirstEntry();
         }
     }
 }

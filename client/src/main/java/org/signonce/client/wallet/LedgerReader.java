@@ -33,6 +33,7 @@ final class LedgerReader {
     private final FundsWatcher watcher;
     private final LedgerAnswers answers;
     private final CommitteePoller poller;
+    private final RegistrySnapshot registrySnapshot;
     private long sealedHeight;
 
     LedgerReader(WalletContext context, CommitteePoller poller, FundsWatcher watcher, LedgerAnswers answers) {
@@ -44,6 +45,8 @@ final class LedgerReader {
         this.poller = poller;
         this.watcher = watcher;
         this.answers = answers;
+        this.registrySnapshot = new RegistrySnapshot(environment.getStorage(), state.networkId);
+        registrySnapshot.findRegistry().ifPresent(registry -> applyRegistry(new RegistryDetails(registry, List.of())));
     }
 
     /** Reads the time first, so that the locks are at least as new as the time by which maintenance judges them. */
@@ -139,6 +142,7 @@ final class LedgerReader {
     private void applyRegistry(RegistryDetails details) {
         poller.addOperators(details.registry());
         committees.update(details);
+        registrySnapshot.saveRegistry(details.registry());
         Map<Integer, Long> penalties = committees.computePenalties();
         if (!penalties.equals(state.committeePenalties)) {
             state.committeePenalties = penalties;

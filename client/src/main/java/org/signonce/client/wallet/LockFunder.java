@@ -64,7 +64,7 @@ final class LockFunder {
                 ledger.signOperation(new Operation.FundLocks(List.of(new LockOrder(terms, amount))), key);
         state.fundings.put(funding.id(), funding);
         if (requestKey != null) {
-            state.requests.addRequest(requestKey, new RequestTable.Request(null, funding, false));
+            state.requests.addRequest(requestKey, new RequestTable.Request(funding, false));
         }
         store.saveCheckpoint();
         return completeFunding(funding);
@@ -74,7 +74,7 @@ final class LockFunder {
     Optional<CompletableFuture<Lock>> repeatFunding(String requestKey, long amount) {
         return Optional.ofNullable(state.requests.findRequest(requestKey)).map(request -> {
             SignedOperation funding = request.funding();
-            if (funding == null || getLock(funding).amount() != amount) {
+            if (getLock(funding).amount() != amount) {
                 throw RequestTable.createReuseError(requestKey);
             }
             return completeFunding(funding);

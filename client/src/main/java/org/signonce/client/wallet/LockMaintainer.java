@@ -96,7 +96,7 @@ record LockMaintainer(
 
     /** After the acceptance of a spend to the owner, this also waits briefly until the ledger has its lock. */
     private CompletableFuture<Boolean> sendTransfer(Spend spend) {
-        return sender.send(spend, false).thenCompose(outcome -> {
+        return sender.send(spend).thenCompose(outcome -> {
             Lock lock = spend.getPayeeLock();
             return outcome.isAccepted() && lock != null && lock.owner().equals(spend.owner())
                     ? awaitLock(

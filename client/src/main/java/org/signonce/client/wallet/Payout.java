@@ -2,6 +2,7 @@ package org.signonce.client.wallet;
 
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** One transfer of a bulk payment. {@code amount} is in minor units. */
@@ -19,5 +20,9 @@ public record Payout(PublicKey recipient, long amount) {
     public Payout {
         Arguments.requirePositive("amount", amount);
         recipient.requireValidPoint();
+    }
+
+    boolean matchesSpend(Spend spend) {
+        return spend.amount() == amount && spend.payee().key().equals(recipient);
     }
 }

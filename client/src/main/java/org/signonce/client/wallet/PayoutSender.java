@@ -2,22 +2,76 @@ package org.signonce.client.wallet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallFailedException;
 
 /** Sends a list of transfers in bounded chunks. Each has a request key of its own, so repeating the list pays nobody twice. */
-record PayoutSender(TransferService transfers, List<Payout> payouts, String requestKey) {
+record PayoutSender(TransferService transfers, RequestIndex requests, List<Payout> payouts, String requestKey) {
     /** Leaves room in the history, which answers a repetition. */
     static final int MAX_PAYOUTS = HistoryLog.MAX_RECORDS / 4;
 
     private static final int CHUNK_SIZE = 256;
+    private static final Domain LIST_DOMAIN = new Domain("wallet/payouts");
 
     CompletableFuture<List<Payout.Result>> sendAll() {
         Arguments.requireInRange("payout count", payouts.size(), 0, MAX_PAYOUTS);
-        return sendRemaining(new ArrayList<>());
+        PaymentId listId = requests.signer().derivePaymentId(requestKey);
+        CompletableFuture<Boolean> isRepeated =
+                requests.store().history.findPayoutDigest(listId).isPresent()
+                        ? CompletableFuture.completedFuture(true)
+                        : checkSignedPayouts();
+        return isRepeated
+                .thenCompose(isKnown -> commitDigest(listId, isKnown))
+                .thenCompose(_ -> sendRemaining(new ArrayList<>()));
+    }
+
+    /**
+     * Compares a list without a digest, such as one of version 0.3.0, with the payouts that are signed for its request key.
+     * Returns whether there are any.
+     */
+    private CompletableFuture<Boolean> checkSignedPayouts() {
+        List<CompletableFuture<Boolean>> matches = IntStream.rangeClosed(0, payouts.size())
+                .mapToObj(index -> requests.findSpend(RequestIndex.createPayoutKey(requestKey, index))
+                        .map(read -> read.thenApply(spend ->
+                                index < payouts.size() && payouts.get(index).matchesSpend(spend))))
+                .flatMap(Optional::stream)
+                .toList();
+        return Futures.collect(matches).thenApply(results -> {
+            if (results.contains(false)) {
+                throw RequestTable.createReuseError(requestKey);
+            }
+            return !results.isEmpty();
+        });
+    }
+
+    /** Binds the request key to the whole list, durably, before any payout is signed. */
+    private CompletableFuture<Void> commitDigest(PaymentId listId, boolean isRepeated) {
+        WalletStore store = requests.store();
+        Hash digest = store.state.networkId.hash(
+                LIST_DOMAIN,
+                new ByteWriter()
+                        .writeList(
+                                payouts,
+                                (writer, payout) ->
+                                        writer.write(payout.recipient()).writeVarint(payout.amount())));
+        Optional<Hash> storedDigest = store.history.findPayoutDigest(listId);
+        if (storedDigest.isEmpty()) {
+            if (!isRepeated) {
+                requests.requireUnused(requestKey);
+            }
+            store.history.appendPayoutDigest(listId, digest);
+        } else if (!storedDigest.get().equals(digest)) {
+            throw RequestTable.createReuseError(requestKey);
+        }
+        return store.history.commitRecords();
     }
 
     private CompletableFuture<List<Payout.Result>> sendRemaining(List<Payout.Result> results) {
@@ -42,7 +96,7 @@ record PayoutSender(TransferService transfers, List<Payout> payouts, String requ
 
     private CompletableFuture<Payout.Result> sendPayout(int index) {
         Payout payout = payouts.get(index);
-        return Futures.run(() -> transfers.send(payout, "payout " + index + " of " + requestKey))
+        return Futures.run(() -> transfers.send(payout, RequestIndex.createPayoutKey(requestKey, index)))
                 .thenApply(transfer -> new Payout.Result(payout, transfer, null))
                 .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof WalletException refusal
                         ? CompletableFuture.completedFuture(new Payout.Result(payout, null, refusal))

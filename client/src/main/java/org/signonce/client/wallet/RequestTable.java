@@ -1,5 +1,6 @@
 package org.signonce.client.wallet;
 
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -11,7 +12,7 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 
-/** What a wallet has signed for each call that its caller may repeat. */
+/** What a wallet has signed for each funding that its caller may repeat. */
 final class RequestTable implements Encodable {
     private static final int MAX_REQUEST_ID_LENGTH = 64;
     private static final int MAX_KEY_BYTES = 256;
@@ -20,11 +21,16 @@ final class RequestTable implements Encodable {
 
     private final SequencedMap<String, Request> requestsByKey = new LinkedHashMap<>();
 
-    /** Holds a transfer or a funding. {@code isAnswered} is true once a call has had a final result. */
-    record Request(@Nullable Spend transfer, @Nullable SignedOperation funding, boolean isAnswered) {}
+    /** {@code isAnswered} is true once a call has had a final result. */
+    record Request(SignedOperation funding, boolean isAnswered) {}
 
     static String createKey(String requestId) {
         Arguments.requireInRange("requestId length", requestId.length(), 1, MAX_REQUEST_ID_LENGTH);
+        // UTF-8 encodes every unpaired surrogate as '?', so such IDs would collide.
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
+            throw new IllegalArgumentException(
+                    "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character");
+        }
         return "requestId=" + requestId;
     }
 
@@ -48,7 +54,7 @@ final class RequestTable implements Encodable {
     void markAnswered(String key) {
         Request request = requestsByKey.get(key);
         if (request != null) {
-            addRequest(key, new Request(request.transfer(), request.funding(), true));
+            addRequest(key, new Request(request.funding(), true));
         }
         requestsByKey.reversed().entrySet().stream()
                 .filter(entry -> entry.getValue().isAnswered())
@@ -64,12 +70,14 @@ final class RequestTable implements Encodable {
 
     void restore(ByteReader reader) {
         for (int count = reader.readBoundedInt("request count", MAX_COUNT); count > 0; count--) {
-            addRequest(
-                    reader.readString("request key", MAX_KEY_BYTES),
-                    new Request(
-                            reader.readOptional(Spend::readFrom),
-                            reader.readOptional(SignedOperation::readFrom),
-                            reader.readBoolean()));
+            String key = reader.readString("request key", MAX_KEY_BYTES);
+            // Version 0.3.0 also stored transfers without a request ID. They complete as open spends.
+            var _ = reader.readOptional(Spend::readFrom);
+            SignedOperation funding = reader.readOptional(SignedOperation::readFrom);
+            boolean isAnswered = reader.readBoolean();
+            if (funding != null) {
+                addRequest(key, new Request(funding, isAnswered));
+            }
         }
     }
 
@@ -77,7 +85,7 @@ final class RequestTable implements Encodable {
     public void writeTo(ByteWriter writer) {
         writer.writeVarint(requestsByKey.size());
         requestsByKey.forEach((key, request) -> writer.writeString(key)
-                .writeOptional(request.transfer())
+                .writeOptional(null)
                 .writeOptional(request.funding())
                 .writeBoolean(request.isAnswered()));
     }

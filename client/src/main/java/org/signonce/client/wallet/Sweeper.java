@@ -1,19 +1,29 @@
 package org.signonce.client.wallet;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.MovementPage;
+import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.rpc.CallResult;
 
 /** Moves all funds of a wallet to another key. It needs no request ID, because a repetition finds only what is left. */
-record Sweeper(
-        WalletContext context,
-        WalletRefresher refresher,
-        Maintenance maintenance,
-        TransferService transfers,
-        LockFunder funder) {
+record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance maintenance, TransferService transfers) {
     private static final Duration SETTLEMENT_POLL_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_SETTLEMENT_POLLS = 20;
+    private static final int MAX_ROUNDS = 3;
 
     /** Sends first and recovers afterward, because whoever holds the lost device may be spending too. */
     CompletableFuture<Sweep> sweep(PublicKey recipient) {
@@ -22,24 +32,75 @@ record Sweeper(
             throw new IllegalArgumentException(
                     "recipient is the wallet's own key; a sweep needs the key of a new wallet");
         }
-        return refresher
-                .refresh()
-                .thenCompose(_ -> moveFunds(recipient))
+        return refresher.refresh().thenCompose(_ -> runRounds(recipient, 0, MAX_ROUNDS));
+    }
+
+    private CompletableFuture<Sweep> runRounds(PublicKey recipient, long earlierAmount, int remainingRounds) {
+        return moveFunds(recipient)
                 .thenCompose(firstAmount -> maintenance
                         .synchronize()
                         .thenCompose(_ -> moveFunds(recipient))
-                        .thenApply(secondAmount -> firstAmount + secondAmount))
-                .thenCompose(movedAmount -> awaitSettlement(MAX_SETTLEMENT_POLLS)
-                        .thenApply(_ -> {
-                            Balance balance = BalanceCalculator.computeBalance(context);
-                            long waitingAmount = balance.waits().stream()
-                                    .mapToLong(Wait::amount)
-                                    .sum();
-                            return new Sweep(
-                                    movedAmount,
-                                    balance.spendable() + balance.account() + balance.reserved() + waitingAmount,
-                                    balance.waits());
+                        .thenApply(secondAmount -> earlierAmount + firstAmount + secondAmount))
+                .thenCompose(
+                        movedAmount -> awaitSettlement(MAX_SETTLEMENT_POLLS).thenApply(_ -> createResult(movedAmount)))
+                .thenCompose(sweep -> sweep.remainingAmount() > 0
+                        ? CompletableFuture.completedFuture(sweep)
+                        : verifyEmptyWallet().thenCompose(isEmpty -> {
+                            if (isEmpty) {
+                                return CompletableFuture.completedFuture(sweep);
+                            }
+                            if (remainingRounds == 1) {
+                                throw new CallFailedException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "moved %d, but the funds of this key keep changing; repeat the sweep"
+                                                .formatted(sweep.movedAmount()));
+                            }
+                            return runRounds(recipient, sweep.movedAmount(), remainingRounds - 1);
                         }));
+    }
+
+    private Sweep createResult(long movedAmount) {
+        Balance balance = BalanceCalculator.computeBalance(context);
+        long waitingAmount = balance.waits().stream().mapToLong(Wait::amount).sum();
+        return new Sweep(
+                movedAmount,
+                balance.spendable() + balance.account() + balance.reserved() + waitingAmount,
+                balance.waits());
+    }
+
+    /**
+     * No query shows a top-up or a credit in transit until its batch is sealed, so this reads the funds again after the open batch.
+     * A further top-up in the meantime would be a new movement of the account.
+     */
+    private CompletableFuture<Boolean> verifyEmptyWallet() {
+        return fetchMovementCount()
+                .thenCompose(earlierCount -> awaitOpenBatch()
+                        .thenCompose(_ -> refresher.refresh())
+                        .thenCompose(_ -> fetchMovementCount())
+                        .thenApply(count ->
+                                count.equals(earlierCount) && createResult(0).remainingAmount() == 0));
+    }
+
+    private CompletableFuture<Long> fetchMovementCount() {
+        LedgerClient ledger = context.ledger();
+        PublicKey owner = context.store().state.owner;
+        var query = new MovementQuery(owner, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 1);
+        return Futures.<MovementPage>call(callback ->
+                        ledger.getMovements(ledger.getRouting().getAccountPartition(owner), query, callback))
+                .thenApply(MovementPage::newestIndex);
+    }
+
+    private CompletableFuture<List<PartitionStatus>> awaitOpenBatch() {
+        LedgerClient ledger = context.ledger();
+        return callEachPartition(ledger::getClosedHeight)
+                .thenCompose(heights -> this.<PartitionStatus>callEachPartition((partition, callback) ->
+                        ledger.awaitSealed(partition, Collections.max(heights) + 1, callback)));
+    }
+
+    private <R> CompletableFuture<List<R>> callEachPartition(BiConsumer<Integer, Consumer<CallResult<R>>> starter) {
+        return Futures.collect(IntStream.range(0, context.ledger().getRouting().getPartitionCount())
+                .mapToObj(partition -> Futures.<R>call(callback -> starter.accept(partition, callback)))
+                .toList());
     }
 
     private CompletableFuture<Long> moveFunds(PublicKey recipient) {
@@ -57,14 +118,26 @@ record Sweeper(
         if (amount <= 0) {
             return CompletableFuture.completedFuture(0L);
         }
-        return funder.submitOperation(new Operation.Transfer(recipient, amount)).thenApply(decision -> {
-            if (decision.outcome().isRefusal()) {
-                return 0L;
-            }
-            context.store().state.debitAccount(amount);
-            context.store().saveCheckpoint();
-            return amount;
-        });
+        SignedOperation transfer =
+                context.ledger().signOperation(new Operation.Transfer(recipient, amount), context.key());
+        return Futures.<Decision>call(callback -> context.ledger().submitOperation(transfer, callback))
+                .thenApply(decision -> {
+                    if (decision.outcome().isRefusal()) {
+                        return 0L;
+                    }
+                    var entry = new HistoryEntry(
+                            HistoryEntry.Kind.TRANSFER_SENT,
+                            transfer.id(),
+                            context.store().clock.estimateTimeMillis(context.environment()),
+                            amount,
+                            recipient,
+                            HistoryEntry.State.COMPLETED,
+                            0);
+                    context.store().history.appendRecord(new HistoryRecord(entry, null));
+                    context.store().state.debitAccount(amount);
+                    context.store().saveCheckpoint();
+                    return amount;
+                });
     }
 
     private CompletableFuture<Void> awaitSettlement(int remainingPolls) {

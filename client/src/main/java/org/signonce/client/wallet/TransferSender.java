@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.dispatch.PaymentDispatcher;
+import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
@@ -24,46 +25,45 @@ final class TransferSender {
     private final Environment environment;
     private final WalletStore store;
     private final SpendSigner signer;
+    private final CommitteeSelector committees;
     private final PaymentDispatcher dispatcher;
     private final Map<Spend, CompletableFuture<PaymentOutcome>> outcomeBySpend = new HashMap<>();
 
-    private record Answer(PaymentOutcome outcome, int attemptIndex) {}
-
-    TransferSender(Environment environment, GatewayRouter router, WalletStore store, SpendSigner signer) {
-        this.environment = environment;
-        this.store = store;
+    TransferSender(WalletContext context, GatewayRouter router, SpendSigner signer) {
+        this.environment = context.environment();
+        this.store = context.store();
+        this.committees = context.committees();
         this.signer = signer;
         this.dispatcher = new PaymentDispatcher(environment, router, HEDGE_DELAY_MILLIS);
     }
 
     /**
-     * Completes with {@code ACCEPTED}, with a refusal if the spend can never settle, or with {@code PENDING}.
-     *
-     * @param firstSubmission whether the spend has never been sent; only the refusal of its first attempt is final
+     * Completes with {@code ACCEPTED} and a verified certificate, with {@code PENDING}, or with a gateway's refusal. A refusal
+     * proves nothing, because that gateway holds the signed spend.
      */
-    CompletableFuture<PaymentOutcome> send(Spend spend, boolean firstSubmission) {
+    CompletableFuture<PaymentOutcome> send(Spend spend) {
         CompletableFuture<PaymentOutcome> running = outcomeBySpend.get(spend);
         if (running != null) {
             return running;
         }
         Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2), environment.getRandom());
         CompletableFuture<PaymentOutcome> outcome = signer.signPayment(spend)
-                .thenCompose(payment -> Futures.<Answer>capture(callback -> attemptSend(payment, backoff, 0, callback)))
-                .thenCompose(
-                        answer -> finishSend(spend, answer.outcome(), firstSubmission && answer.attemptIndex() == 0));
+                .thenCompose(payment ->
+                        Futures.<PaymentOutcome>capture(callback -> attemptSend(payment, backoff, 0, callback)))
+                .thenCompose(answer -> finishSend(spend, answer));
         outcomeBySpend.put(spend, outcome);
         return outcome;
     }
 
-    private void attemptSend(Payment payment, Backoff backoff, int attemptIndex, Consumer<Answer> callback) {
+    private void attemptSend(Payment payment, Backoff backoff, int attemptIndex, Consumer<PaymentOutcome> callback) {
         PaymentRequest request =
                 PaymentRequest.ofWallet(payment, ATTEMPT_TIMEOUT_MILLIS).withCertificate();
         dispatcher.dispatch(request, environment.getMonotonicMillis() + ATTEMPT_TIMEOUT_MILLIS, outcome -> {
             RefusalCode refusal = outcome.refusal();
-            if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
-                callback.accept(new Answer(outcome, attemptIndex));
+            if (hasValidCertificate(payment.spend(), outcome) || (refusal != null && !refusal.isRetryable())) {
+                callback.accept(outcome);
             } else if (attemptIndex + 1 == MAX_ATTEMPTS) {
-                callback.accept(new Answer(PaymentOutcome.PENDING, attemptIndex));
+                callback.accept(PaymentOutcome.PENDING);
             } else {
                 environment.schedule(
                         backoff.nextDelay(), () -> attemptSend(payment, backoff, attemptIndex + 1, callback));
@@ -71,8 +71,13 @@ final class TransferSender {
         });
     }
 
-    /** A refusal is reported only once a restart cannot submit the spend again. */
-    private CompletableFuture<PaymentOutcome> finishSend(Spend spend, PaymentOutcome outcome, boolean onlyAttempt) {
+    private boolean hasValidCertificate(Spend spend, PaymentOutcome outcome) {
+        Certificate certificate = outcome.certificate();
+        return certificate != null && certificate.spend().equals(spend) && committees.hasQuorum(certificate);
+    }
+
+    /** After a refusal the coins are recovered, which makes the ledger decide the transfer. */
+    private CompletableFuture<PaymentOutcome> finishSend(Spend spend, PaymentOutcome outcome) {
         outcomeBySpend.remove(spend);
         OpenSpend open = store.state.openSpends.get(spend.paymentId());
         if (outcome.refusal() == null) {
@@ -84,6 +89,6 @@ final class TransferSender {
         if (open != null) {
             open.abandonTransfer();
         }
-        return store.commitState().thenApply(_ -> onlyAttempt ? outcome : PaymentOutcome.PENDING);
+        return store.commitState().thenApply(_ -> outcome);
     }
 }

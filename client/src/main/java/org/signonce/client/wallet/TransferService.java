@@ -1,7 +1,6 @@
 package org.signonce.client.wallet;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.Input;
@@ -21,6 +20,7 @@ final class TransferService {
     private final WalletState state;
     private final LockSchedule schedule;
     private final SpendSigner signer;
+    private final RequestIndex requests;
     private final WalletRefresher refresher;
     private final CommitteeFinder finder;
     private final TransferSender sender;
@@ -29,6 +29,7 @@ final class TransferService {
     TransferService(
             WalletContext context,
             SpendSigner signer,
+            RequestIndex requests,
             WalletRefresher refresher,
             CommitteeFinder finder,
             TransferSender sender,
@@ -37,6 +38,7 @@ final class TransferService {
         this.state = store.state;
         this.schedule = context.schedule();
         this.signer = signer;
+        this.requests = requests;
         this.refresher = refresher;
         this.finder = finder;
         this.sender = sender;
@@ -50,12 +52,13 @@ final class TransferService {
         }
         return finder.requireCommittee(recipient, _ -> false)
                 .thenCompose(committeeId -> Futures.collect(funds.listWholeLockInputs().stream()
-                        .map(inputs -> startTransfer(
+                        .map(inputs -> createTransfer(
                                 inputs,
                                 recipient,
                                 signer.createPaymentId(),
                                 committeeId,
                                 store.clock.ledgerTimeMillis()))
+                        .map(spend -> sender.send(spend).thenApply(outcome -> Transfer.of(spend, outcome)))
                         .toList()));
     }
 
@@ -64,20 +67,22 @@ final class TransferService {
         PublicKey recipient = payout.recipient();
         long amount = payout.amount();
         // The second lookup finds a concurrent call with the same key.
-        return repeatTransfer(payout, paymentId, requestKey)
+        return repeatTransfer(payout, requestKey)
                 .orElseGet(() -> awaitCapacity()
                         .thenCompose(_ -> refresher.readRecentTime())
                         .thenCompose(timeMillis -> finder.requireCommittee(
                                         recipient, committeeId -> funds.needsNoOtherCommittee(amount, committeeId))
                                 .thenCompose(committeeId -> funds.runWithFunds(
                                         amount,
-                                        () -> repeatTransfer(payout, paymentId, requestKey)
-                                                .orElseGet(() -> startTransfer(
-                                                        funds.selectInputs(amount),
-                                                        recipient,
-                                                        paymentId,
-                                                        committeeId,
-                                                        timeMillis))))));
+                                        () -> repeatTransfer(payout, requestKey).orElseGet(() -> {
+                                            requests.requireUnused(requestKey);
+                                            return submitTransfer(createTransfer(
+                                                    funds.selectInputs(amount),
+                                                    recipient,
+                                                    paymentId,
+                                                    committeeId,
+                                                    timeMillis));
+                                        })))));
     }
 
     private CompletableFuture<Void> awaitCapacity() {
@@ -94,58 +99,63 @@ final class TransferService {
         });
     }
 
-    private CompletableFuture<Transfer> startTransfer(
+    private Spend createTransfer(
             List<Input> inputs, PublicKey recipient, PaymentId paymentId, int committeeId, long timeMillis) {
         // A receiver accepts the spend only before this limit, which bounds an estimate of the time.
         long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis()
                 - schedule.parameters().acceptMarginMillis();
         Payee payee =
                 new Payee.NewLock(schedule.createTerms(recipient, committeeId, Math.min(timeMillis, limitMillis)));
-        Spend spend = signer.createTransfer(inputs, payee, paymentId);
-        return sender.send(spend, true).thenApply(outcome -> Transfer.of(spend, outcome));
+        return signer.createTransfer(inputs, payee, paymentId);
     }
 
-    /** Returns an empty value if nothing is signed for {@code paymentId}. */
-    private Optional<CompletableFuture<Transfer>> repeatTransfer(
-            Payout payout, PaymentId paymentId, String requestKey) {
-        OpenSpend open = state.openSpends.get(paymentId);
-        Optional<CompletableFuture<Transfer>> finished = findFinished(payout, paymentId, requestKey);
-        if (open == null || finished.isPresent()) {
-            return finished;
-        }
-        Spend spend = requireMatch(open.spend, payout, requestKey);
-        if (open.isActiveTransfer() && !state.isConsumed(spend)) {
-            return Optional.of(sender.send(spend, false)
-                    .thenApply(outcome ->
-                            new Transfer(spend, open.isAccepted || outcome.isAccepted(), outcome.certificate())));
-        }
-        // A refresh reads the coins before the decision, so consumed coins without a decision belong to another spend.
-        return Optional.of(refresher
+    private CompletableFuture<Transfer> submitTransfer(Spend spend) {
+        return sender.send(spend)
+                .thenCompose(outcome -> outcome.refusal() != null
+                        ? readOutcome(spend)
+                        : CompletableFuture.completedFuture(new Transfer(
+                                spend, outcome.isAccepted() || isCertified(spend), outcome.certificate())));
+    }
+
+    /** A refresh reads the coins before the decision, so consumed coins without a decision belong to another spend. */
+    private CompletableFuture<Transfer> readOutcome(Spend spend) {
+        return refresher
                 .refresh()
-                .thenCompose(_ -> findFinished(payout, paymentId, requestKey)
+                .thenCompose(_ -> findFinished(spend)
                         .orElseGet(() -> state.isConsumed(spend)
                                 ? CompletableFuture.failedFuture(createFailure(spend))
-                                : CompletableFuture.completedFuture(new Transfer(spend, open.isAccepted, null)))));
+                                : CompletableFuture.completedFuture(new Transfer(spend, isCertified(spend), null))))
+                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof CallFailedException
+                        ? CompletableFuture.completedFuture(new Transfer(spend, isCertified(spend), null))
+                        : CompletableFuture.failedFuture(failure));
     }
 
-    private Optional<CompletableFuture<Transfer>> findFinished(Payout payout, PaymentId paymentId, String requestKey) {
+    private boolean isCertified(Spend spend) {
+        OpenSpend open = state.openSpends.get(spend.paymentId());
+        return open != null && open.isAccepted;
+    }
+
+    /** Returns an empty value if nothing is signed for {@code requestKey}. */
+    private Optional<CompletableFuture<Transfer>> repeatTransfer(Payout payout, String requestKey) {
+        return requests.findSpend(requestKey)
+                .map(read -> read.thenCompose(spend -> {
+                    if (!payout.matchesSpend(spend)) {
+                        throw RequestTable.createReuseError(requestKey);
+                    }
+                    return findFinished(spend)
+                            .orElseGet(() -> state.isConsumed(spend) ? readOutcome(spend) : submitTransfer(spend));
+                }));
+    }
+
+    private Optional<CompletableFuture<Transfer>> findFinished(Spend spend) {
         return store.history
-                .findTransfer(paymentId)
+                .findTransfer(spend.paymentId())
                 .map(read -> read.thenApply(record -> {
-                    Spend spend = requireMatch(
-                            Objects.requireNonNull(record.spend(), "spend of a transfer"), payout, requestKey);
                     if (record.entry().state() != HistoryEntry.State.COMPLETED) {
                         throw createFailure(spend);
                     }
                     return new Transfer(spend, true, null);
                 }));
-    }
-
-    private static Spend requireMatch(Spend spend, Payout payout, String requestKey) {
-        if (spend.amount() != payout.amount() || !spend.payee().key().equals(payout.recipient())) {
-            throw RequestTable.createReuseError(requestKey);
-        }
-        return spend;
     }
 
     private static WalletException createFailure(Spend spend) {

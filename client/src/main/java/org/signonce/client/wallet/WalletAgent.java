@@ -31,6 +31,7 @@ public final class WalletAgent {
     private final WalletStore store;
     private final WalletState state;
     private final SpendSigner signer;
+    private final RequestIndex requests;
     private final LockFunder funder;
     private final CommitteeFinder finder;
     private final WalletRefresher refresher;
@@ -46,10 +47,11 @@ public final class WalletAgent {
         state = store.state;
         context = new WalletContext(environment, key, ledger, store, new LockSchedule(parameters), committees);
         signer = new SpendSigner(environment, store, key);
+        requests = new RequestIndex(store, signer);
         var timer = new OverdueTimer(environment, store, config.releaseDelay(), parameters.batchIntervalMillis());
         var poller = new CommitteePoller(environment, directory, key, state, committees);
         var router = new GatewayRouter(environment, directory, null);
-        var sender = new TransferSender(environment, router, store, signer);
+        var sender = new TransferSender(context, router, signer);
         funder = new LockFunder(context);
         finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         refresher = new WalletRefresher(context, timer, poller, funder, finder);
@@ -60,7 +62,7 @@ public final class WalletAgent {
                 new RangeRecovery(context, timer, router),
                 new LockMaintainer(context, config.topUpThreshold(), timer, refresher, funder, finder, signer, sender));
         funds = new SpendableFunds(context, refresher, maintenance);
-        transfers = new TransferService(context, signer, refresher, finder, sender, funds);
+        transfers = new TransferService(context, signer, requests, refresher, finder, sender, funds);
     }
 
     /** Recovers the wallet from its log, or creates the log, and, if so configured, starts its maintenance. */
@@ -96,12 +98,13 @@ public final class WalletAgent {
     /** Pays many wallets, and returns their results in order. All calls with one list and {@code requestId} pay each once. */
     public CompletableFuture<List<Payout.Result>> sendAll(List<Payout> payouts, String requestId) {
         return Futures.run(
-                () -> new PayoutSender(transfers, List.copyOf(payouts), RequestTable.createKey(requestId)).sendAll());
+                () -> new PayoutSender(transfers, requests, List.copyOf(payouts), RequestTable.createKey(requestId))
+                        .sendAll());
     }
 
     /** Moves everything that can move now to {@code recipient}. */
     public CompletableFuture<Sweep> sweep(PublicKey recipient) {
-        return Futures.run(() -> new Sweeper(context, refresher, maintenance, transfers, funder).sweep(recipient));
+        return Futures.run(() -> new Sweeper(context, refresher, maintenance, transfers).sweep(recipient));
     }
 
     /** Returns the newest entries first, without contacting the ledger. */
@@ -136,9 +139,9 @@ public final class WalletAgent {
 
     /** Like {@link #fund(long)}. All calls with one {@code requestId} create one lock. */
     public CompletableFuture<Lock> fund(long amount, String requestId) {
-        return refresher.runAfterRefresh(() -> {
+        return Futures.run(() -> {
             String requestKey = RequestTable.createKey(requestId);
-            return fundOnce(amount, requestKey).whenComplete((_, failure) -> {
+            return refresher.runAfterRefresh(() -> fundOnce(amount, requestKey)).whenComplete((_, failure) -> {
                 if (failure == null || Futures.unwrap(failure) instanceof WalletException) {
                     state.requests.markAnswered(requestKey);
                     store.saveCheckpoint();
@@ -206,6 +209,9 @@ public final class WalletAgent {
                 .orElseGet(() -> finder.requireCommittee(state.owner, _ -> false)
                         .thenApply(committeeId -> context.schedule()
                                 .createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()))
-                        .thenCompose(terms -> funder.fundLock(terms, amount, requestKey)));
+                        .thenCompose(terms -> {
+                            requests.requireUnused(requestKey);
+                            return funder.fundLock(terms, amount, requestKey);
+                        }));
     }
 }

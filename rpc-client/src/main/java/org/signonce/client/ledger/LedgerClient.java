@@ -49,6 +49,7 @@ import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.api.ledger.TimeReply;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -187,6 +188,12 @@ public final class LedgerClient {
                         result -> callback.accept(
                                 PrimaryCaller.requireValid(result, reply -> reply.verify(parameters, nonce))
                                         .map(reply -> parameters.getBatchTimeMillis(reply.height()))));
+    }
+
+    /** Returns the height of the last batch that the partition has closed. Its next operation is in the batch after that. */
+    public void getClosedHeight(int partition, Consumer<CallResult<Long>> callback) {
+        caller.call(
+                partition, LedgerMethods.GET_TIME, Hash.ZERO, result -> callback.accept(result.map(TimeReply::height)));
     }
 
     public void getStatus(int partition, Consumer<CallResult<PartitionStatus>> callback) {

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.wallet.Futures;
 import org.signonce.client.wallet.HistoryEntry;
@@ -189,6 +191,32 @@ class WalletRespendTest {
         assertThat(shop.submit(tap, shop.await(alice.wallet.pay(tap.getInvoice())))
                         .isAccepted())
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750})
+    void sweepFindsATopUpOfTheOpenBatch(int delayMillis) {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL);
+        shop.ledger.issueFunds(lost.key.getPublicKey(), 500);
+        shop.simulation.runFor(Duration.ofMillis(delayMillis));
+        shop.await(lost.wallet.fund(500));
+
+        Sweep sweep =
+                shop.await(shop.restoreWallet(lost.key, Shop.MANUAL).wallet.sweep(alice.key.getPublicKey()));
+
+        assertThat(sweep.movedAmount() + sweep.remainingAmount()).isEqualTo(500);
+    }
+
+    @Test
+    void sweepFindsACreditInTransit() {
+        Shop.Device restored = shop.createWallet(Shop.MANUAL);
+        shop.ledger.issueFunds(shop.merchantKey.getPublicKey(), 500);
+        shop.ledger.submitOperation(new Operation.Transfer(restored.key.getPublicKey(), 500), shop.merchantKey);
+
+        assertThat(shop.await(restored.wallet.sweep(alice.key.getPublicKey()))).isEqualTo(new Sweep(500, 0, List.of()));
+        assertThat(shop.await(restored.wallet.getHistory(10)))
+                .extracting(entry -> entry.kind() + " " + entry.amount() + " " + entry.counterparty())
+                .containsExactly("TRANSFER_SENT 500 " + alice.key.getPublicKey());
     }
 
     private void refund(Spend spend, long amount) {

@@ -140,4 +140,80 @@ class WalletRetryTest {
         assertThat(shop.await(device.wallet.fund(300))).isNotEqualTo(lock);
         assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(400);
     }
+
+    @Test
+    void payoutListThatDiffersFromTheFirstIsRefusedWhole() {
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Payout first = new Payout(shop.credential.merchant(), 10);
+        Payout second = new Payout(shop.credential.merchant(), 20);
+        Payout uncovered = new Payout(shop.credential.merchant(), 5_000);
+        shop.await(sender.wallet.sendAll(List.of(first, second, uncovered), "wages"));
+
+        for (List<Payout> changed : List.of(
+                List.of(first, second, second),
+                List.of(first, second, uncovered, first),
+                List.of(second, first, second),
+                List.of(first, second),
+                List.<Payout>of())) {
+            sender.restartAfterPowerLoss();
+            assertReuseIsRefused(sender.wallet.sendAll(changed, "wages"));
+            assertThat(shop.await(sender.wallet.synchronize()).spendable()).isEqualTo(970);
+        }
+    }
+
+    @Test
+    void onlyOneOfTwoConcurrentListsGetsARequestId() {
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Payout payout = new Payout(shop.credential.merchant(), 10);
+        var first = sender.wallet.sendAll(List.of(payout), "wages");
+
+        assertReuseIsRefused(sender.wallet.sendAll(List.of(payout, payout), "wages"));
+        shop.await(first);
+        assertThat(sender.wallet.getBalance().spendable()).isEqualTo(990);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void requestIdOfOneMethodIsRefusedByTheOthers(int firstIndex) {
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.ledger.issueFunds(sender.key.getPublicKey(), 10);
+        PublicKey key = shop.credential.merchant();
+        List<Supplier<CompletableFuture<?>>> calls = List.of(
+                () -> sender.wallet.send(key, 10, "order-1"),
+                () -> sender.wallet.sendAll(List.of(new Payout(key, 10)), "order-1"),
+                () -> sender.wallet.fund(10, "order-1"));
+        shop.await(calls.get(firstIndex).get());
+        sender.restartAfterPowerLoss();
+
+        assertReuseIsRefused(calls.get((firstIndex + 1) % calls.size()).get());
+        assertReuseIsRefused(calls.get((firstIndex + 2) % calls.size()).get());
+        shop.await(calls.get(firstIndex).get());
+    }
+
+    @Test
+    void requestIdKeepsItsIdentityOrIsRefused() {
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        PublicKey key = shop.credential.merchant();
+        for (String requestId : List.of("gift \uD83C", "\uDF81 gift", "\uDF81\uD83C")) {
+            for (CompletableFuture<?> call : List.of(
+                    sender.wallet.send(key, 10, requestId),
+                    sender.wallet.sendAll(List.of(new Payout(key, 10)), requestId),
+                    sender.wallet.fund(10, requestId))) {
+                assertThatThrownBy(() -> shop.await(call))
+                        .isInstanceOf(IllegalArgumentException.class)
+                        .hasMessageContaining("unpaired surrogate");
+            }
+        }
+        for (int attempt = 0; attempt < 2; attempt++) {
+            for (String suffix : List.of("", " ", "?", "\0", "\u00A0", "\uFEFF", "\uFFFD", "\uD83C\uDF81")) {
+                shop.await(sender.wallet.send(key, 10, "gift" + suffix));
+            }
+            sender.restartAfterPowerLoss();
+        }
+        assertThat(sender.wallet.getBalance().spendable()).isEqualTo(920);
+    }
+
+    private void assertReuseIsRefused(CompletableFuture<?> call) {
+        assertThatThrownBy(() -> shop.await(call)).extracting("code").isEqualTo(WalletException.Code.PAYMENT_ID_REUSED);
+    }
 }

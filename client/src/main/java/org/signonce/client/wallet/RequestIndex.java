@@ -1,0 +1,37 @@
+package org.signonce.client.wallet;
+
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
+
+/** Finds what a wallet has stored for a request key. Transfers, payout lists and fundings share one namespace. */
+record RequestIndex(WalletStore store, SpendSigner signer) {
+    static String createPayoutKey(String requestKey, int payoutIndex) {
+        return "payout " + payoutIndex + " of " + requestKey;
+    }
+
+    /** Returns the spend of a pending or finished transfer. */
+    Optional<CompletableFuture<Spend>> findSpend(String requestKey) {
+        PaymentId paymentId = signer.derivePaymentId(requestKey);
+        return Optional.ofNullable(store.state.openSpends.get(paymentId))
+                .map(open -> CompletableFuture.completedFuture(open.spend))
+                .or(() -> store.history
+                        .findTransfer(paymentId)
+                        .map(read -> read.thenApply(
+                                record -> Objects.requireNonNull(record.spend(), "spend of a transfer"))));
+    }
+
+    /** Call this in the event loop turn that stores a new request. */
+    void requireUnused(String requestKey) {
+        if (store.state.requests.findRequest(requestKey) != null
+                || store.history
+                        .findPayoutDigest(signer.derivePaymentId(requestKey))
+                        .isPresent()
+                || findSpend(requestKey).isPresent()
+                || findSpend(createPayoutKey(requestKey, 0)).isPresent()) {
+            throw RequestTable.createReuseError(requestKey);
+        }
+    }
+}
