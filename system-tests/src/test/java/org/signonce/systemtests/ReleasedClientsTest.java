@@ -5,24 +5,37 @@ import static org.signonce.systemtests.Processes.runProcess;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.signonce.cluster.local.JvmOptions;
 
-/** The clients of the previous release pay through a new cluster, and the new clients open what they stored. */
+/** The clients of the two previous releases pay through a new cluster, and the new clients open what they stored. */
+@ParameterizedClass
+@MethodSource("listReleases")
 class ReleasedClientsTest {
     @RegisterExtension
     static final ClusterExtension CLUSTER =
             new ClusterExtension(ClusterExtension.createSmallTopology().build());
 
-    private static Release release;
+    @Parameter
+    Release release;
 
-    @BeforeAll
-    static void buildRelease() throws Exception {
-        release = Release.build();
-        // Wallets of that release cannot prove their keys.
-        CLUSTER.runCommand("access", "set-mode", "public").requireSuccess();
+    static List<Release> listReleases() {
+        return List.of(Release.PREVIOUS, Release.VERSION_0_2);
+    }
+
+    @BeforeParameterizedClassInvocation
+    static void buildRelease(Release release) throws Exception {
+        release.build();
+        if (release.equals(Release.VERSION_0_2)) {
+            // Wallets of that release cannot prove their keys.
+            CLUSTER.runCommand("access", "set-mode", "public").requireSuccess();
+        }
     }
 
     @Test
@@ -76,6 +89,6 @@ class ReleasedClientsTest {
                         script,
                         CLUSTER.getDeployment().directory(),
                         apiKeyFile))
-                .contains("# pass 6", "# fail 0");
+                .contains(release.equals(Release.PREVIOUS) ? "# pass 7" : "# pass 6", "# fail 0");
     }
 }

@@ -38,7 +38,7 @@ class RollingUpgradeTest {
     private static final String WORKLOAD = """
             {
               "traffic": {
-                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0, "merkle_proofs": true,
+                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0, "merkle_proofs": %b,
                 "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
                 "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
               },
@@ -46,14 +46,23 @@ class RollingUpgradeTest {
             }""";
 
     private final Path directory =
-            Path.of("target", "clusters", "RollingUpgradeTest").toAbsolutePath();
+            Path.of("target", "clusters", getClass().getSimpleName()).toAbsolutePath();
     private final Path clusterDirectory = directory.resolve("cluster");
     private int runCount;
+
+    Release getRelease() {
+        return Release.PREVIOUS;
+    }
+
+    /** That release has no releases of coins, signed lock proofs, acquirer identities or private networks. */
+    private boolean isFromVersion2() {
+        return getRelease().equals(Release.VERSION_0_2);
+    }
 
     @Test
     @Timeout(45 * 60)
     void everyNodeIsReplacedUnderLoadWithoutAViolationOrAFailedPayment() throws Exception {
-        Release release = Release.build();
+        Release release = getRelease().build();
         Directories.deleteRecursively(directory);
         Path topologyFile = Files.writeString(Files.createDirectories(directory).resolve("topology.json"), TOPOLOGY);
         release.runCommand(directory, "cluster", "up", "--cluster", clusterDirectory, "--topology", topologyFile);
@@ -61,25 +70,30 @@ class RollingUpgradeTest {
             cluster.takeOwnership();
             try (var program = new TapProgramRunner(release, cluster.getDeployment(), directory);
                     var splitCoins = new SplitCoins(cluster.getDeployment())) {
-                assertThat(splitCoins.requestRelease()).isEqualTo(ReleaseOutcome.UNAVAILABLE);
+                if (isFromVersion2()) {
+                    assertThat(splitCoins.requestRelease()).isEqualTo(ReleaseOutcome.UNAVAILABLE);
+                }
                 List<NodeSpec> nodes = new ArrayList<>(cluster.getDeployment().nodes());
                 Collections.shuffle(nodes, new Random(ORDER_SEED));
                 Queue<NodeSpec> remainingNodes = new ArrayDeque<>(nodes);
                 while (!remainingNodes.isEmpty()) {
                     runCheckedLoad(45, new UpgradeScenario(remainingNodes, program, release));
                 }
-                Path acquirerFile = Path.of(runCommand("acquirer", "create-identity", "-o", "json")
-                        .parseStdout()
-                        .get("public_file")
-                        .asText());
-                runCommand("acquirer", "register", acquirerFile);
+                if (isFromVersion2()) {
+                    Path acquirerFile = Path.of(runCommand("acquirer", "create-identity", "-o", "json")
+                            .parseStdout()
+                            .get("public_file")
+                            .asText());
+                    runCommand("acquirer", "register", acquirerFile);
+                }
                 runCommand("acquirer", "rotate-key");
                 runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, release));
 
                 program.assertTapsSettled();
                 splitCoins.assertReleased();
 
-                assertThat(runCommand("cluster", "status").stdout()).contains("The network is public");
+                assertThat(runCommand("cluster", "status").stdout().contains("The network is public"))
+                        .isEqualTo(isFromVersion2());
                 assertThat(runCommand("access", "set-mode", "private").stdout()).contains("private");
                 runCheckedLoad(5);
             }
@@ -100,8 +114,10 @@ class RollingUpgradeTest {
                 new WorkerShare(0, 1),
                 null,
                 _ -> {});
-        var workload =
-                WorkloadFile.parse("workload", WORKLOAD, new WorkloadFile.Overrides(null, durationSeconds, null));
+        var workload = WorkloadFile.parse(
+                "workload",
+                WORKLOAD.formatted(isFromVersion2()),
+                new WorkloadFile.Overrides(null, durationSeconds, null));
         BenchReport report = new ReportBuilder(List.of(BenchRun.runWorkload(workload, options, List.of(scenarios))))
                 .buildReport(List.of(), List.of());
 

@@ -43,7 +43,7 @@ class VersionTest {
     void changelogGivesTheCurrentAndThePreviousReleaseTheirOwnVersions() throws IOException {
         assertThat(findMatches("(?m)^## (\\S+)", "CHANGELOG.md"))
                 .doesNotHaveDuplicates()
-                .startsWith(ReleaseVersion.CURRENT, Release.VERSION);
+                .startsWith(ReleaseVersion.CURRENT, Release.PREVIOUS.version());
     }
 
     private static List<String> findMatches(String regex, String path) throws IOException {

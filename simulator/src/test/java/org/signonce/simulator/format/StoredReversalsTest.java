@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.client.ledger.LedgerClient;
@@ -56,9 +58,10 @@ class StoredReversalsTest {
             String incompletePayment,
             String unsentPayment) {}
 
-    @Test
-    void opensTheDataOfRelease2() throws IOException {
-        checkArchive(Path.of("src/test/resources/stored-reversals-2.zip"));
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void opensTheDataOfEachRelease(int release) throws IOException {
+        checkArchive(Path.of("src/test/resources/stored-reversals-%d.zip".formatted(release)));
     }
 
     @Test
