@@ -44,6 +44,42 @@ class ShardMapConsensusTest {
     }
 
     @Test
+    void nodeThatIsRestoredAsTheOnlyVoterStoresNoMap() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4, 1)) {
+            group.startNodes(0, 1, 2, 3);
+            ShardMap first = group.readMap();
+            group.stopNodes(0);
+            group.backUpDisk(0);
+            group.startNodes(0);
+            group.getPeer(0)
+                    .compareAndSet(group.readMap().withNodes(group.getNodes()))
+                    .getOrThrow();
+            group.waitForVoters(0, 1, 2, 3);
+            group.stopNodes(0, 1, 2, 3);
+
+            group.restoreDisk(0);
+            group.startNodes(0);
+            ShardMapGroup.Peer restored = group.getPeer(0);
+            waitForLeadershipOrReason(restored, "waits for the announced nodes");
+
+            assertThat(restored.compareAndSet(first.withNodes(first.nodes()))).isInstanceOf(CallResult.Failure.class);
+            group.startNodes(1, 2, 3);
+            waitForLeadershipOrReason(restored, "run 'signonce init'");
+            assertThat(restored.compareAndSet(first.withNodes(first.nodes()))).isInstanceOf(CallResult.Failure.class);
+            assertThat(group.readMap().nodes()).hasSize(4);
+        }
+    }
+
+    private static void waitForLeadershipOrReason(ShardMapGroup.Peer peer, String reason) throws Exception {
+        waitUntil(
+                "the peer leads, or is not ready because it " + reason,
+                () -> peer.environment()
+                        .callOnLoop(() -> peer.store().isLeader()
+                                || String.valueOf(peer.store().findUnreadyReason())
+                                        .contains(reason)));
+    }
+
+    @Test
     void fourVotersKeepAnUpdateThatOneRolledBackDiskForgot() throws Exception {
         try (var group = new ShardMapGroup(directory, 4)) {
             Update update = commitWithoutNodeZeroAndRollBackNodeOne(group, 1, 2, 3);

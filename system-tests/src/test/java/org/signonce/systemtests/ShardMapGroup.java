@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,7 +21,11 @@ import org.signonce.guarantor.control.ratis.RaftSettings;
 import org.signonce.guarantor.control.ratis.RatisShardMapStore;
 import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardMap;
+import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.OperatorAnnouncement;
+import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
@@ -58,20 +63,45 @@ final class ShardMapGroup implements AutoCloseable {
     private final PortReservation ports;
     private final List<NodeEntry> nodes;
 
-    /** Initializes {@code nodeCount} nodes and starts none. */
+    private final ProductionEnvironment announcer;
+    private final Endpoint announcementSource;
+
     ShardMapGroup(Path directory, int nodeCount) throws IOException {
+        this(directory, nodeCount, nodeCount);
+    }
+
+    /** Initializes and announces {@code nodeCount} nodes, and starts none. The first map has {@code genesisCount} of them. */
+    ShardMapGroup(Path directory, int nodeCount, int genesisCount) throws IOException {
         this.directory = directory;
         ports = PortReservation.reserve(nodeCount, 1);
         nodes = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new NodeEntry(
                         "n" + index, new Endpoint(ORGANIZATION, "127.0.0.1", ports.getFirstPort(index, 1)), false))
                 .toList();
-        ShardMap genesis = ShardMap.createGenesis(nodes, List.of(0), 2);
+        ShardMap genesis = ShardMap.createGenesis(nodes.subList(0, genesisCount), List.of(0), 2);
         for (int index = 0; index < nodeCount; index++) {
             try (ProductionEnvironment environment = createBuilder(index).build()) {
                 environment.runOnLoop(() -> RatisShardMapStore.initializeGenesis(environment.getStorage(), genesis));
             }
+            if (index >= genesisCount) {
+                replaceDisk(index);
+            }
         }
+        SigningKey votingKey = SigningKey.generate(new Random(1));
+        List<String> addresses =
+                nodes.stream().map(node -> node.endpoint().toAddress()).toList();
+        var operator =
+                new OperatorRecord(votingKey.getPublicKey(), ORGANIZATION, authority.getCertificatePem(), addresses);
+        var announcement = OperatorAnnouncement.sign(NETWORK_ID, 1, operator, List.of(), votingKey);
+        announcer = ProductionEnvironment.builder("announcer", NETWORK_ID)
+                .setIdentity(authority.issue("announcer"))
+                .build();
+        announcer.runOnLoop(() -> announcer
+                .getNetwork()
+                .register(
+                        AccessMethods.GET_ANNOUNCEMENTS,
+                        (_, _, responder) -> responder.respond(List.of(announcement))));
+        announcementSource = new Endpoint(ORGANIZATION, "127.0.0.1", announcer.listen("127.0.0.1", 0));
     }
 
     void startNodes(int... indexes) {
@@ -89,8 +119,13 @@ final class ShardMapGroup implements AutoCloseable {
                     return calls;
                 }
             };
-            RatisShardMapStore store = environment.callOnLoop(() ->
-                    new RatisShardMapStore(recordedEnvironment, NETWORK_ID, node, getDataDirectory(index), SETTINGS));
+            RatisShardMapStore store = environment.callOnLoop(() -> new RatisShardMapStore(
+                    recordedEnvironment,
+                    NETWORK_ID,
+                    node,
+                    getDataDirectory(index),
+                    SETTINGS,
+                    List.of(List.of(announcementSource))));
             environment.runOnLoop(() -> {
                 store.subscribe(map -> learnedVersion.set(map.version()));
                 store.start();
@@ -108,12 +143,18 @@ final class ShardMapGroup implements AutoCloseable {
         }
     }
 
+    List<NodeEntry> getNodes() {
+        return nodes;
+    }
+
     Peer getPeer(int index) {
         return peers.get(index);
     }
 
     Optional<Peer> findLeader() {
-        return peers.values().stream().filter(peer -> peer.store().isLeader()).findFirst();
+        return peers.values().stream()
+                .filter(peer -> peer.environment().callOnLoop(peer.store()::isLeader))
+                .findFirst();
     }
 
     /** Reads the map from whichever peer leads. */
@@ -185,6 +226,7 @@ final class ShardMapGroup implements AutoCloseable {
     @Override
     public void close() throws IOException {
         List.copyOf(peers.keySet()).forEach(this::stopNodes);
+        announcer.close();
         ports.close();
     }
 }

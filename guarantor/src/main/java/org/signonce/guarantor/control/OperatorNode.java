@@ -64,6 +64,10 @@ public final class OperatorNode implements Node {
 
     @Override
     public @Nullable String findUnreadyReason() {
+        String storeReason = store.findUnreadyReason();
+        if (storeReason != null) {
+            return storeReason;
+        }
         if (map == null || map.shards().stream().anyMatch(ShardConfiguration::isGenesis)) {
             return "waiting for the shard map: start the operator's other nodes, and check that 'signonce node list' has this one";
         }

@@ -9,7 +9,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** Keeps a copy of state current that every ledger node holds. */
-final class LedgerPolling {
+public final class LedgerPolling {
     static final Duration INTERVAL = Duration.ofSeconds(2);
 
     private LedgerPolling() {}
@@ -24,7 +24,7 @@ final class LedgerPolling {
     }
 
     /** A node that lacks the method runs a release without this state, which is an answer too. */
-    static boolean isAnswer(CallResult<?> result) {
+    public static boolean isAnswer(CallResult<?> result) {
         return !(result instanceof CallResult.Failure<?> failure) || failure.code() == ErrorCode.UNKNOWN_METHOD;
     }
 

@@ -139,6 +139,18 @@ final class RaftRegister {
                         .findFirst());
     }
 
+    /** Fails until the log is open. */
+    void countVoters(Consumer<CallResult<Long>> callback) {
+        runOnPool(
+                peer -> CompletableFuture.completedFuture(
+                        (long) peer.division().getRaftConf().getCurrentPeers().size()),
+                callback);
+    }
+
+    boolean isSoleVoter() {
+        return listVoters().stream().map(Voter::getPeerId).toList().equals(List.of(peerId.toString()));
+    }
+
     List<Voter> listVoters() {
         Running current = running;
         return current == null
@@ -282,12 +294,21 @@ final class RaftRegister {
                 responder.fail(ErrorCode.NOT_FOUND, "this node now runs peer " + peerId);
                 return;
             }
-            runOnPool(peer -> CompletableFuture.completedFuture(handler.apply(peer.receiver(), request)), result -> {
-                switch (result) {
-                    case CallResult.Success<R>(R response) -> responder.respond(response);
-                    case CallResult.Failure<R> failure -> responder.fail(failure.code(), failure.message());
-                }
-            });
+            runOnPool(
+                    peer -> {
+                        // Only a restored peer is called by others while it is its group's sole voter. It has committed
+                        // entries that they lack.
+                        if (isSoleVoter()) {
+                            throw new IOException("peer %s is the only voter in its own log".formatted(peerId));
+                        }
+                        return CompletableFuture.completedFuture(handler.apply(peer.receiver(), request));
+                    },
+                    result -> {
+                        switch (result) {
+                            case CallResult.Success<R>(R response) -> responder.respond(response);
+                            case CallResult.Failure<R> failure -> responder.fail(failure.code(), failure.message());
+                        }
+                    });
         });
     }
 

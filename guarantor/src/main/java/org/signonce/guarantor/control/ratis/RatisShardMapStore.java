@@ -20,6 +20,7 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.Storage;
 
 /**
@@ -36,12 +37,22 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
     private final Voter self;
     private final RaftRegister register;
     private final PeerSynchronizer synchronizer;
+    private final SoleVoterCheck soleVoterCheck;
     private final List<Consumer<ShardMap>> listeners = new ArrayList<>();
     private @Nullable ShardMap latestMap;
 
-    /** Opens the store of an initialized {@code dataDirectory}, which also holds the environment's storage. */
+    /**
+     * Opens the store of an initialized {@code dataDirectory}, which also holds the environment's storage.
+     *
+     * @param announcementSources groups of nodes outside the operator, each of which knows its newest announcement
+     */
     public RatisShardMapStore(
-            Environment environment, NetworkId networkId, NodeEntry node, Path dataDirectory, RaftSettings settings) {
+            Environment environment,
+            NetworkId networkId,
+            NodeEntry node,
+            Path dataDirectory,
+            RaftSettings settings,
+            List<List<Endpoint>> announcementSources) {
         this.environment = environment;
         this.networkId = networkId;
         identity = PeerIdentity.load(environment.getStorage(), networkId);
@@ -59,6 +70,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
                 identity.listGenesisVoters(self),
                 value -> learnMap(decodeMap(value)));
         synchronizer = new PeerSynchronizer(environment, register, settings.voterTimeout());
+        soleVoterCheck = new SoleVoterCheck(environment, node.endpoint(), announcementSources);
     }
 
     /** Prepares a node of a new operator. Its first four nodes are the voters, and all get the same map. */
@@ -78,6 +90,11 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
             }
             responder.respond(new PeerSynchronizer.Response(self, latestMap == null ? 0 : latestMap.version()));
         });
+        environment
+                .getNetwork()
+                .register(
+                        SoleVoterCheck.COUNT_VOTERS,
+                        (_, _, responder) -> register.countVoters(result -> result.sendTo(responder)));
         register.start();
         tick();
     }
@@ -102,7 +119,12 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
 
     @Override
     public boolean isLeader() {
-        return register.isLeader();
+        return register.isLeader() && findUnreadyReason() == null;
+    }
+
+    /** Returns why this node's copy of the map may be outdated although it needs no other vote, or null. */
+    public @Nullable String findUnreadyReason() {
+        return register.isSoleVoter() ? soleVoterCheck.findObstacle() : null;
     }
 
     @Override
@@ -138,6 +160,11 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
 
     @Override
     public void compareAndSet(ShardMap next, Consumer<CallResult<Boolean>> callback) {
+        if (!isLeader()) {
+            environment.execute(() -> callback.accept(
+                    new CallResult.Failure<>(ErrorCode.UNAVAILABLE, "this node does not lead the shard map")));
+            return;
+        }
         register.propose(encodeMap(next), result -> callback.accept(result.map(Outcome::stored)));
     }
 
@@ -152,6 +179,9 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
 
     private void tick() {
         environment.schedule(TICK_INTERVAL, this::tick);
+        if (findUnreadyReason() != null) {
+            soleVoterCheck.pollNodes();
+        }
         if (!isLeader()) {
             synchronizer.reset();
         } else if (latestMap != null) {

@@ -41,7 +41,7 @@ class StoredShardMapTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void opensTheDataOfEachRelease(int release) throws Exception {
         checkArchive(Path.of("src/test/resources/stored-shard-map-%d.zip".formatted(release)));
     }
@@ -86,7 +86,7 @@ class StoredShardMapTest {
 
     private static RatisShardMapStore startStore(ProductionEnvironment environment, Path dataDirectory) {
         return environment.callOnLoop(() -> {
-            var store = new RatisShardMapStore(environment, NETWORK_ID, NODE, dataDirectory, SETTINGS);
+            var store = new RatisShardMapStore(environment, NETWORK_ID, NODE, dataDirectory, SETTINGS, List.of());
             store.start();
             return store;
         });

@@ -1,0 +1,28 @@
+# A node restored from its time as the only node voted twice
+
+**Found by** an independent tester (a model). An operator grew from one node to four and voted. The first node was restored from a backup of before the growth and
+started first. It elected itself, signed settled coins again, and the operator was convicted.
+
+**Cause.** That disk names one voter and one member, and nothing on it shows the growth.
+
+## Fix
+
+The growth needs a witness outside the operator. `node add` announces the new node on the ledger before it adds it, until the shard map has four voters.
+A node that starts as the only voter leads nothing until `SoleVoterCheck` passes: it reads the announcement from a ledger node, or from a whole gateway group
+during a ledger outage, and every announced node must report that its Raft log names no larger group. A sole voter also refuses Raft calls, because it has committed entries that the real group lacks.
+
+## Failed attempts
+
+- Comparing map versions with the announced nodes: they report version 0 until they have a leader, so the check passed when all four started together. The test showed it.
+- Revoking the first node's certificate at the growth does not stop its votes, which the voting key signs.
+
+## Cost
+
+- An operator with one node votes about two seconds later after a start, and needs a ledger node or a whole gateway group then.
+- Adding its second to fourth node needs the ledger. If the first node restarts before an announced node has run, it waits for that node.
+- The restored node stays a shard member, but is a voter again only with an empty disk.
+- An operator that grew under an earlier release has no such announcement until it runs `node add` for one of its nodes.
+
+## Test
+
+`ShardMapConsensusTest.nodeThatIsRestoredAsTheOnlyVoterStoresNoMap`.
