@@ -45,11 +45,11 @@ record Release(String version, String commit) {
     String runCommand(Path workingDirectory, Object... arguments) throws Exception {
         return runProcess(
                 workingDirectory,
-                Stream.concat(Stream.of(directory.resolve("signonce")), Stream.of(arguments))
+                Stream.concat(Stream.of(directory().resolve("signonce")), Stream.of(arguments))
                         .toArray());
     }
 
     String getClassPath() {
-        return directory.resolve("cli/target/lib") + "/*";
+        return directory().resolve("cli/target/lib") + "/*";
     }
 }

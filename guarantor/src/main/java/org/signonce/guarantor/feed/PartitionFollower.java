@@ -1,5 +1,7 @@
 package org.signonce.guarantor.feed;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +42,7 @@ final class PartitionFollower {
     private static final long MAX_CATCH_UP_MILLIS = 5_000;
 
     /** Bounds the delay that one write adds to a vote. */
-    private static final int MAX_RANGES_PER_WRITE = 1024;
+    private static final int MAX_RECORDS_PER_WRITE = 1024;
 
     private final SpendFollower.Context context;
     private final Environment environment;
@@ -211,10 +213,12 @@ final class PartitionFollower {
             return;
         }
         List<SpendRecord> spends = new ArrayList<>();
+        IntList rangeIndexes = new IntArrayList();
         int rangeCount = 0;
-        while (rangeCount < ranges.size() && spends.size() < MAX_RANGES_PER_WRITE) {
-            SettledRange range = ranges.get(rangeCount++);
+        for (; rangeCount < ranges.size() && spends.size() < MAX_RECORDS_PER_WRITE; rangeCount++) {
+            SettledRange range = ranges.get(rangeCount);
             if (!primary.hasRecentlyWritten(range.spendId())) {
+                rangeIndexes.add(rangeCount);
                 spends.add(new SpendRecord(
                         range.spendId(),
                         List.of(new SpendRecord.Range(
@@ -224,7 +228,13 @@ final class PartitionFollower {
         long timeSeconds = LockStore.getTimeSeconds(environment);
         context.table().prefetchLocks(spends);
         List<SpendRecord> records = new ArrayList<>(spends.size());
-        for (SpendRecord spend : spends) {
+        for (int index = 0; index < spends.size(); index++) {
+            // One range expands to two records for each one that it overlaps.
+            if (records.size() >= MAX_RECORDS_PER_WRITE) {
+                rangeCount = rangeIndexes.getInt(index);
+                break;
+            }
+            SpendRecord spend = spends.get(index);
             for (SpendRecord consumed : ReleasedRecords.createConsumedRecords(
                     context.table(),
                     spend.ranges().getFirst(),
@@ -233,8 +243,8 @@ final class PartitionFollower {
                 context.table().addSpend(consumed, timeSeconds);
                 records.add(consumed);
             }
+            context.recordCounter().increment();
         }
-        context.recordCounter().add(spends.size());
         List<SettledRange> remaining = ranges.subList(rangeCount, ranges.size());
         primary.writeWithoutVote(
                 records, remaining.isEmpty() ? onReplicated : () -> addRanges(remaining, onReplicated));

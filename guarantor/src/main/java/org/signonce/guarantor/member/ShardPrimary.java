@@ -156,8 +156,9 @@ public final class ShardPrimary {
      * are durable on all members, and never if the configuration is sealed first.
      */
     public void writeWithoutVote(List<SpendRecord> spends, Runnable onReplicated) {
-        if (!spends.isEmpty()) {
-            enqueueWrite(new Write(nextSequence++, spends, _ -> {}));
+        for (int start = 0; start < spends.size(); start += MAX_SPENDS_PER_COMMIT) {
+            List<SpendRecord> part = spends.subList(start, Math.min(spends.size(), start + MAX_SPENDS_PER_COMMIT));
+            enqueueWrite(new Write(nextSequence++, part, _ -> {}));
         }
         barriers.add(new Barrier(nextSequence, onReplicated));
         releaseBarriers();

@@ -72,6 +72,13 @@ final class LockSegment {
         return slots;
     }
 
+    long getLiveBytes() {
+        return slots.getLiveBytes()
+                + decodedStates.values().stream()
+                        .mapToLong(LockState::getHeapBytes)
+                        .sum();
+    }
+
     long getMaxSequence() {
         return maxSequence;
     }
@@ -85,6 +92,7 @@ final class LockSegment {
     LockState loadState(int slot) {
         LockState state = decodeState(slot);
         if (state.getRecordCount() > MAX_ENCODED_RECORDS && slots.getValueLength(slot) > 0) {
+            state.trimCapacity();
             decodedStates.put(slot, state);
             slots.setValue(slot, context.writer.getBuffer(), 0, 0);
             context.scratchState = new LockState();
@@ -314,6 +322,8 @@ final class LockSegment {
                     state.write(context.writer);
                 }
                 slots.setValue(slot, context.writer.getBuffer(), 0, context.writer.size());
+            } else {
+                state.trimCapacity();
             }
             recordChange(slot, state.getNextOffset(), state.getCoveredAmount());
         }

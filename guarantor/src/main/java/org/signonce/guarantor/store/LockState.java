@@ -80,9 +80,15 @@ public final class LockState {
 
     /** Returns the lowest {@code maxCount} of the records and intervals that overlap {@code [start, end)}. */
     public RecordPage listRecords(long start, long end, int maxCount) {
+        List<RecordedRange> ranges = listRanges(start, end, maxCount + 1);
+        return new RecordPage(ranges.subList(0, Math.min(maxCount, ranges.size())), ranges.size() > maxCount);
+    }
+
+    /** Returns, by offset, the intervals and the lowest {@code maxRecordCount} records that overlap {@code [start, end)}. */
+    List<RecordedRange> listRanges(long start, long end, int maxRecordCount) {
         List<RecordedRange> ranges = new ArrayList<>();
         int firstIndex = findFirstEndingAfter(start);
-        for (int index = firstIndex; index <= firstIndex + maxCount && overlapsRecord(index, end); index++) {
+        for (int index = firstIndex; index < firstIndex + maxRecordCount && overlapsRecord(index, end); index++) {
             ranges.add(new RecordedRange(get(index, START), get(index, END), getSpendId(index)));
         }
         for (int index = 0; index < getIntervalCount(); index++) {
@@ -91,7 +97,7 @@ public final class LockState {
             }
         }
         ranges.sort(Comparator.comparingLong(RecordedRange::start));
-        return new RecordPage(ranges.subList(0, Math.min(maxCount, ranges.size())), ranges.size() > maxCount);
+        return ranges;
     }
 
     /** Returns the end of the highest recorded range. */
@@ -129,6 +135,17 @@ public final class LockState {
 
     int getIntervalCount() {
         return intervals.getIntervalCount();
+    }
+
+    long getHeapBytes() {
+        return (records.length + 2L * getIntervalCount()) * Long.BYTES;
+    }
+
+    /** Frees the spare capacity if it exceeds what the records occupy. */
+    void trimCapacity() {
+        if (records.length > 2 * recordCount * STRIDE) {
+            records = Arrays.copyOf(records, recordCount * STRIDE);
+        }
     }
 
     /** Returns the number of units in records and intervals. */

@@ -316,10 +316,10 @@ public final class RecordTable {
         return summarize(range, 0).lockCount();
     }
 
-    /** Returns the bytes of the encoded locks, without spare capacity. */
+    /** Returns the bytes of the encoded and the decoded locks, without the free blocks of the pool. */
     public long getLiveBytes() {
         return sortedSegments.values().stream()
-                        .mapToLong(segment -> segment.getSlots().getLiveBytes())
+                        .mapToLong(LockSegment::getLiveBytes)
                         .sum()
                 + closedLocks.getLiveBytes();
     }

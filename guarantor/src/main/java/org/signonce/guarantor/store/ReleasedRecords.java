@@ -9,9 +9,6 @@ import org.signonce.protocol.crypto.Hash;
 
 /** Computes the records that a release causes. The caller adds them to the table in the same step. */
 public final class ReleasedRecords {
-    /** Exceeds the records and intervals of any lock. */
-    private static final int ALL_RANGES = 2 * (LockState.MAX_EXACT_RECORDS + LockState.MAX_INTERVALS);
-
     private ReleasedRecords() {}
 
     /**
@@ -53,12 +50,13 @@ public final class ReleasedRecords {
     public static List<SpendRecord> createConsumedRecords(
             RecordTable table, SpendRecord.Range range, Hash spendId, boolean usesMarkBit) {
         boolean isRelease = spendId.equals(Statement.RELEASED);
-        if (table.findConflictingLock(range, spendId) == null || (isRelease && !usesMarkBit)) {
+        LockState state = table.findConflictingLock(range, spendId);
+        if (state == null || (isRelease && !usesMarkBit)) {
             return List.of(new SpendRecord(spendId, List.of(range)));
         }
         List<SpendRecord> records = new ArrayList<>();
         long offset = range.start();
-        for (RecordedRange recorded : listRanges(table, range, ALL_RANGES).records()) {
+        for (RecordedRange recorded : state.listRanges(range.start(), range.end(), LockState.MAX_EXACT_RECORDS)) {
             Hash recordedId = recorded.spendId();
             if (recordedId != null && (isRelease || recordedId.equals(Statement.RELEASED))) {
                 if (offset < recorded.start()) {

@@ -95,6 +95,24 @@ class RecordTableTest {
     }
 
     @Test
+    void countsTheMemoryOfDecodedLocksAndKeepsItProportionalToTheirRecords() {
+        LockKey largeLock = keys.get(0);
+        LockKey smallLock = keys.get(1);
+        for (long offset = 0; offset < 20_300; offset++) {
+            var range = new SpendRecord.Range(offset < 20_000 ? largeLock : smallLock, 1, offset, offset + 1);
+            source.addSpend(new SpendRecord(Hash.createRandom(random), List.of(range)), 0);
+        }
+        source.coalesceLock(largeLock, IntervalSet.EMPTY, 0, LockState.UNLIMITED);
+        source.findLock(smallLock);
+        source.findLock(largeLock);
+        assertThat(source.getLiveBytes()).isGreaterThan(20_000L * Hash.BYTES);
+
+        source.coalesceLock(largeLock, IntervalSet.ofBounds(0, 19_700), 1_000, LockState.UNLIMITED);
+
+        assertThat(source.getLiveBytes()).isBetween(600L * Hash.BYTES, 100_000L);
+    }
+
+    @Test
     void reusesTheMemoryOfRemovedLocks() {
         addRandomSpends(20_000);
         copyPass(KeyRange.ALL, 0, () -> {});

@@ -55,6 +55,48 @@ class SpendFollowerTest extends OperatorFixture {
     }
 
     @Test
+    void learnsASpendThatOverlapsThousandsOfRecords() {
+        voteForSingleCoins(1_500);
+
+        settle(List.of(payments.createPayment(lock, 0, 4_000)));
+
+        assertRefused(RefusalCode.CONFLICT, payments.createPayment(lock, 3_999, 1));
+    }
+
+    @Test
+    void boundsEachCommitOfAReleaseThatOverlapsThousandsOfRecords() {
+        voteForSingleCoins(5_000);
+        List<Integer> commitSizes = new ArrayList<>();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.hasMethod(MemberMethods.REPLICATE)) {
+                commitSizes.add(message.decodeRequest(MemberMethods.REPLICATE)
+                        .entry()
+                        .spends()
+                        .size());
+            }
+        });
+        operator.setFeedPageRanges(SpendFeedPage.MAX_RANGES);
+
+        for (long offset = 0; offset < 10_000; offset += 1_000) {
+            operator.releaseCoins(payments.signOrder(lock, offset, 1_000));
+        }
+        simulation.runFor(POLL_DELAY.multipliedBy(3));
+
+        assertThat(commitSizes).isNotEmpty().allMatch(size -> size <= 4_096);
+        assertRefused(RefusalCode.CONFLICT, payments.createPayment(lock, 9_999, 1));
+    }
+
+    private void voteForSingleCoins(int count) {
+        // Mark bits are enabled after the first poll of the other nodes.
+        simulation.runFor(POLL_DELAY.multipliedBy(3));
+        for (long first = 0; first < count; first += 500) {
+            assertVoted(LongStream.range(first, first + 500)
+                    .mapToObj(index -> payments.createPayment(lock, 2 * index, 1))
+                    .toList());
+        }
+    }
+
+    @Test
     void writesNothingForSpendsThatItVotedFor() {
         List<Payment> batch = spendEach(createLocks(20), 0);
         assertVoted(batch);
