@@ -1,5 +1,7 @@
 package org.signonce.cli;
 
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import org.signonce.cli.cluster.AccessCommand;
 import org.signonce.cli.cluster.AccountCommand;
@@ -16,6 +18,7 @@ import org.signonce.cli.cluster.OperatorCommand;
 import org.signonce.cli.cluster.PolicyCommand;
 import org.signonce.cli.cluster.ProcessCommands;
 import org.signonce.cli.cluster.ShardCommand;
+import org.signonce.cli.common.CommandRun;
 import org.signonce.cli.common.ErrorReporter;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.demo.DemoCommand;
@@ -90,7 +93,9 @@ public final class SignonceCommand {
                 .setUsageHelpWidth(110)
                 .setExpandAtFiles(false)
                 .registerConverter(Path.class, SignonceCommand::convertPath)
-                .setExecutionStrategy(SignonceCommand::executeCommand)
+                // Unlike picocli's default writer, this one reports the write errors of System.out.
+                .setOut(new PrintWriter(System.out, true, System.out.charset()))
+                .setExecutionStrategy(parseResult -> executeCommand(parseResult, /* ownsProcess= */ false))
                 .setExecutionExceptionHandler(errorReporter)
                 .setParameterExceptionHandler(errorReporter);
     }
@@ -104,23 +109,40 @@ public final class SignonceCommand {
     }
 
     /** Most commands have a default path under the working directory, so none runs in one that was not decoded. */
-    private static int executeCommand(CommandLine.ParseResult parseResult) {
-        try {
+    private static int executeCommand(CommandLine.ParseResult parseResult, boolean ownsProcess) {
+        CommandLine commandLine = parseResult.commandSpec().commandLine();
+        try (var run = new CommandRun()) {
             FileNames.requireDecodedWorkingDirectory();
-        } catch (ConfigException exception) {
-            throw new CommandLine.ExecutionException(
-                    parseResult.commandSpec().commandLine(), exception.getMessage(), exception);
+            int exitCode =
+                    run.executeCommand(() -> new CommandLine.RunLast().execute(parseResult), commandLine.getErr());
+            if (ownsProcess && run.hasCompletedOperation()) {
+                exitAfterDeletion(run);
+            }
+            run.deleteCompletedFiles();
+            return exitCode;
+        } catch (ConfigException | IOException exception) {
+            throw new CommandLine.ExecutionException(commandLine, exception.getMessage(), exception);
         }
-        return new CommandLine.RunLast().execute(parseResult);
+    }
+
+    /** Deletes in a shutdown hook, so that SIGINT and SIGTERM either leave the retry record or cannot change the exit code. */
+    private static void exitAfterDeletion(CommandRun run) {
+        Runtime runtime = Runtime.getRuntime();
+        runtime.addShutdownHook(new Thread(() -> {
+            try {
+                run.deleteCompletedFiles();
+                runtime.halt(ExitCode.OK);
+            } catch (IOException exception) {
+                System.err.println("error: cannot delete the command's retry record: " + exception);
+                runtime.halt(ExitCode.ERROR);
+            }
+        }));
+        System.exit(ExitCode.ERROR);
     }
 
     public static void main(String[] arguments) {
-        int exitCode = createCommandLine().execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
-        // A PrintStream hides its write errors, such as a full disk under a redirected API key.
-        if (exitCode == ExitCode.OK && System.out.checkError()) {
-            System.err.println("error: the command has run, but its result could not be written to stdout");
-            exitCode = ExitCode.ERROR;
-        }
-        System.exit(exitCode);
+        System.exit(createCommandLine()
+                .setExecutionStrategy(parseResult -> executeCommand(parseResult, /* ownsProcess= */ true))
+                .execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
     }
 }

@@ -2,11 +2,13 @@ package org.signonce.cluster;
 
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
@@ -58,10 +60,12 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
         Json.write(directory.resolve(MANIFEST_FILE), new Manifest(FORMAT_VERSION, topology, nodes));
     }
 
+    public Optional<NodeSpec> findNode(String name) {
+        return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+    }
+
     public NodeSpec getNode(String name) {
-        return nodes.stream()
-                .filter(node -> node.name().equals(name))
-                .findFirst()
+        return findNode(name)
                 .orElseThrow(() ->
                         new IllegalArgumentException("no node is named '%s' in %s; 'signonce cluster status' lists them"
                                 .formatted(name, directory)));
@@ -202,6 +206,14 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
         Directories.deleteRecursively(getOrganizationsDirectory());
         Files.deleteIfExists(getNetworkFile());
         Files.deleteIfExists(directory.resolve(MANIFEST_FILE));
+        if (Files.isDirectory(directory)) {
+            // The commands of a later cluster in this directory must not resume this one's.
+            try (DirectoryStream<Path> retryFiles = Files.newDirectoryStream(directory, ".retry{.lock,-*.json}")) {
+                for (Path file : retryFiles) {
+                    Files.delete(file);
+                }
+            }
+        }
         try {
             Files.deleteIfExists(directory);
         } catch (DirectoryNotEmptyException holdsOtherFiles) {

@@ -5,8 +5,9 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.runtime.Environment;
@@ -54,13 +55,15 @@ public record TokenFiles(Path secretFile) {
         Json.write(getRevocationFile(), new Content(revocations));
     }
 
-    /** Appends {@code scope} to the list and writes that list to {@code copies} too. Other processes wait meanwhile. */
-    public void addRevocation(CredentialScope scope, List<TokenFiles> copies) throws IOException {
+    /** Appends {@code scope} to the list unless it occurs more than {@code previousCount} times, and writes that list to {@code copies} too. Other processes wait meanwhile. */
+    public void addRevocation(CredentialScope scope, long previousCount, List<TokenFiles> copies) throws IOException {
         Path lockFile = secretFile.resolveSibling(REVOCATION_FILE_NAME + ".lock");
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = channel.lock()) {
-            List<CredentialScope> revocations =
-                    Stream.concat(readRevocations().stream(), Stream.of(scope)).toList();
+            List<CredentialScope> revocations = new ArrayList<>(readRevocations());
+            if (Collections.frequency(revocations, scope) <= previousCount) {
+                revocations.add(scope);
+            }
             writeRevocations(revocations);
             copies.forEach(copy -> copy.writeRevocations(revocations));
         }

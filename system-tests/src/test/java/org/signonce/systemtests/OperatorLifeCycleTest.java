@@ -59,7 +59,9 @@ class OperatorLifeCycleTest {
         PaymentLoad load = CLUSTER.closeAfterTest(new PaymentLoad(wallets, terminal));
 
         renewCertificates();
+        JoinedOperator outdated = restoreBackup();
         replaceAuthority();
+        assertIssuesNoCertificate(outdated);
         JoinedOperator restored = restoreBackup();
         replaceMachines();
         load.waitForMorePayments(10);
@@ -137,6 +139,18 @@ class OperatorLifeCycleTest {
         acme.runCommand("certificate", "replace-ca").requireSuccess();
 
         assertThat(callInternalMethod(previous)).asString().contains("UNAUTHENTICATED");
+    }
+
+    private static void assertIssuesNoCertificate(JoinedOperator outdated) throws IOException {
+        Path tlsFile = outdated.directory().resolve("nodes/acme-0/tls.pem");
+        String content = Files.readString(tlsFile);
+
+        assertThat(outdated.runCommand("certificate", "list").stdout())
+                .contains("lacks the newest CA")
+                .doesNotContain("certificate renew");
+        assertThat(outdated.runCommand("certificate", "renew").stderr()).contains("lacks the newest CA");
+
+        assertThat(tlsFile).hasContent(content);
     }
 
     private void replaceMachines() throws Exception {

@@ -89,7 +89,7 @@ public final class AccountCommand {
                         registry.signOperation(operation, retry.getNonce(), key),
                         outcome -> registry.describeDebitRefusal(outcome, key, credit.amount));
                 options.output.printResult(
-                        Map.of("height", height, "amount", credit.amount),
+                        Map.of("height", height, "amount", credit.amount, "resumed", retry.isResumed()),
                         "Credited %d to account %s".formatted(credit.amount, credit.recipient));
             });
         }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.CommandRun;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
@@ -45,6 +46,7 @@ public final class AcquirerCommand {
         PublicKey identityKey =
                 KeyFiles.readOrGenerateSigningKey(identityKeyFile).getPublicKey();
         Path publicFile = identityKeyFile.resolveSibling("acquirer.json");
+        KeyFiles.requireNoSecret(publicFile);
         Json.write(publicFile, new Operation.RegisterAcquirer(identityKey, reversalKey));
         options.output.printResult(
                 Map.of("identity_key", identityKey, "public_file", publicFile),
@@ -86,7 +88,7 @@ public final class AcquirerCommand {
         }
     }
 
-    /** The new key is stored before it is submitted and until it is installed, so a repetition after a failure reuses it. */
+    /** The new key is stored before it is submitted and until the result is written, so a repetition after a failure reuses it. */
     @Command(
             name = "rotate-key",
             description = "Replace the reversal key for all merchants and past payments. Waits for one batch.")
@@ -95,6 +97,9 @@ public final class AcquirerCommand {
         Path keyFile = options.getReversalKeyFile();
         Path nextKeyFile = keyFile.resolveSibling(keyFile.getFileName() + ".next");
         NetworkDirectory network = options.network.readNetwork();
+        CommandRun.acquireLock(
+                keyFile.toAbsolutePath().resolveSibling("."), "rotate-key", "another 'acquirer rotate-key'");
+        boolean isResumed = Files.exists(nextKeyFile);
         try (Ledger ledger = Ledger.connect(network)) {
             AcquirerStatus acquirer = fetchAcquirer(ledger, identityKey.getPublicKey());
             if (!identityKey.getPublicKey().equals(acquirer.identityKey())) {
@@ -105,10 +110,7 @@ public final class AcquirerCommand {
             Decision decision = ledger.submit(
                     ledger.sign(new Operation.RotateReversalKey(acquirer.reversalKey(), newKey), identityKey));
             if (decision.outcome().isRefusal()) {
-                Files.delete(nextKeyFile);
-                throw RegistryClient.createRefusal(
-                        decision.outcome(),
-                        "the ledger refused the new key %s; repeat the command to use another".formatted(newKey));
+                throw discardRefusedKey(ledger, decision, identityKey.getPublicKey(), nextKeyFile);
             }
             long height = decision.height();
             options.output.printProgress("Waiting for batch %d to end".formatted(height));
@@ -119,12 +121,32 @@ public final class AcquirerCommand {
             String secret = AtomicFiles.readPrivate(nextKeyFile);
             AtomicFiles.writePrivate(keyFile, secret);
             options.listGatewayKeyFiles().forEach(copy -> AtomicFiles.writePrivate(copy, secret));
-            Files.delete(nextKeyFile);
             options.output.printResult(
-                    Map.of("reversal_key", newKey, "height", height, "file", keyFile),
-                    "The reversal key is now %s. Copy %s to each gateway that runs on another machine."
-                            .formatted(newKey.toChecksummedHex(), keyFile));
+                    Map.of("reversal_key", newKey, "height", height, "file", keyFile, "resumed", isResumed),
+                    "The reversal key is now %s. Copy %s to each gateway that runs on another machine.%s"
+                            .formatted(
+                                    newKey.toChecksummedHex(),
+                                    keyFile,
+                                    isResumed ? "\nThis completed an earlier rotation." : ""));
+            CommandRun.completeOperation(nextKeyFile);
         }
+    }
+
+    /** The delayed operation of an earlier run can make the key current just before the refusal. Its only copy then stays. */
+    private static CommandException discardRefusedKey(
+            Ledger ledger, Decision decision, PublicKey identityKey, Path nextKeyFile) throws IOException {
+        PublicKey newKey = KeyFiles.readSigningKey(nextKeyFile).getPublicKey();
+        AcquirerStatus acquirer = fetchAcquirer(ledger, identityKey);
+        if (acquirer.reversalKey().equals(newKey) && !acquirer.isRevoked()) {
+            return new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "pending",
+                    "an earlier run has just rotated the key; repeat the command to complete it");
+        }
+        AtomicFiles.deleteFile(nextKeyFile);
+        return RegistryClient.createRefusal(
+                decision.outcome(),
+                "the ledger refused the new key %s; repeat the command to use another".formatted(newKey));
     }
 
     /** Refuses to overwrite any other secret than a reversal key of {@code acquirer}. */

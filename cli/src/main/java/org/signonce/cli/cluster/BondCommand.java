@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
@@ -94,9 +95,18 @@ public final class BondCommand {
                         payerKey,
                         post.issuesAmount ? options.readIssuerKey() : null,
                         post.nonce != null ? post.nonce : retry.getNonce());
+                retry.markHalfDone();
                 BondView bond = BondView.fetch(registry, operatorName, operator);
                 options.output.printResult(
-                        Map.of("posted_amount", amount, "payer", payerKey.getPublicKey(), "bond", bond),
+                        Map.of(
+                                "posted_amount",
+                                amount,
+                                "payer",
+                                payerKey.getPublicKey(),
+                                "bond",
+                                bond,
+                                "resumed",
+                                retry.isResumed()),
                         "Posted %d. The bond of %s is %d, and the minimum is %d."
                                 .formatted(amount, operatorName, bond.amount(), bond.minBond()));
             });
@@ -110,14 +120,25 @@ public final class BondCommand {
             @Mixin RegistryOptions options,
             @Parameters(paramLabel = "OPERATOR", description = OPERATOR_HELP) String operatorName)
             throws IOException {
+        runRelease(options, operatorName, _ -> true);
+    }
+
+    /** Completes an unfinished release of the operator's bond, or starts one if {@code startsRelease} accepts the bond. */
+    static void runRelease(RegistryOptions options, String operatorName, Predicate<BondView> startsRelease)
+            throws IOException {
         try (RegistryClient registry = options.connect()) {
-            // The earlier rules would pay the bond to the account of the voting key, which every node holds.
-            registry.fetchActivePolicy();
             PublicKey operator = RegistryClient.findOperatorKey(registry.fetchOperatorNames(), operatorName);
-            options.runOnce(
-                    null,
-                    List.of("bond release", operator),
-                    retry -> submitRelease(options, registry, retry, BondView.fetch(registry, operatorName, operator)));
+            options.runOnce(null, List.of("bond release", operator), retry -> {
+                BondView bond = BondView.fetch(registry, operatorName, operator);
+                if (retry.findValue("bond", BondView.class)
+                                .filter(stored -> stored.amount() > 0)
+                                .isPresent()
+                        || startsRelease.test(bond)) {
+                    // The earlier rules would pay the bond to the account of the voting key, which every node holds.
+                    registry.fetchActivePolicy();
+                    submitRelease(options, registry, retry, bond);
+                }
+            });
         }
     }
 
@@ -153,7 +174,15 @@ public final class BondCommand {
                                         .formatted(operatorName, bond.describeRelease()))
                         : RegistryClient.describeRefusal(outcome));
         options.output.printResult(
-                Map.of("height", height, "released_amount", bond.amount(), "payers", bond.payers()),
+                Map.of(
+                        "height",
+                        height,
+                        "released_amount",
+                        bond.amount(),
+                        "payers",
+                        bond.payers(),
+                        "resumed",
+                        retry.isResumed()),
                 "Released %d from the bond of %s".formatted(bond.amount(), operatorName)
                         + bond.payers().stream()
                                 .map(payer -> "\n  %d to account %s".formatted(payer.amount(), payer.account()))

@@ -6,18 +6,20 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import org.signonce.cli.common.CommandException;
-import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.admin.AdminSession;
 import org.signonce.cluster.admin.CertificateAdmin;
+import org.signonce.cluster.admin.OperatorAdmin;
 import org.signonce.cluster.admin.OperatorAnnouncer;
+import org.signonce.guarantor.control.admin.OperatorStatus;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.tls.CertificateAuthority;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,8 +33,8 @@ import picocli.CommandLine.Parameters;
 public final class CertificateCommand {
     private static final String ANNOUNCEMENT_FILE = "announcement.txt";
 
-    /** The nodes that a shard and a majority of the shard map's voters need. */
-    private static final int MIN_RUNNING_NODES = 3;
+    /** Bounds the wait for a leader and for running failovers before a revocation. */
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(15);
 
     /** Selects an organization of any role. */
     static final class OrganizationOption {
@@ -80,12 +82,20 @@ public final class CertificateCommand {
                 }
             }
             if (!notes.isEmpty()) {
-                notes.append(
-                        "\nIf the handshake fails, run 'signonce certificate renew' and copy the file that it names.");
+                notes.append('\n').append(describeRemedy(admin));
             }
             options.output.printResult(
                     Map.of("ca_expiry", admin.getAuthorityExpiry(), "certificates", certificates),
                     table.toString() + notes);
+        }
+    }
+
+    private static String describeRemedy(CertificateAdmin admin) {
+        try {
+            admin.requireIssuingDirectory();
+            return "If the handshake fails, run 'signonce certificate renew' and copy the file that it names.";
+        } catch (CallFailedException outdated) {
+            return String.valueOf(outdated.getMessage());
         }
     }
 
@@ -101,6 +111,7 @@ public final class CertificateCommand {
                     boolean renewsAuthority)
             throws IOException {
         Duration lifetime = lifetimeOption.getLifetime();
+        options.lockDeployment();
         try (AdminSession session = organization.openSession(options)) {
             var admin = new CertificateAdmin(session);
             if (renewsAuthority) {
@@ -123,6 +134,7 @@ public final class CertificateCommand {
             description = "Move an operator to a new CA, after which nobody trusts the certificates of the old one.")
     void replaceAuthority(@Mixin OperatorOptions options, @Mixin LifetimeOption lifetimeOption)
             throws IOException, InterruptedException {
+        options.lockDeployment();
         try (AdminSession session = options.openSession()) {
             var admin = new CertificateAdmin(session);
             admin.replaceAuthority(lifetimeOption.getLifetime());
@@ -145,7 +157,7 @@ public final class CertificateCommand {
                                     "Confirms that ca.pem is overwritten. Use 'replace-ca' unless it is lost or stolen.")
                     boolean isConfirmed)
             throws IOException {
-        Deployment deployment = options.loadDeployment();
+        Deployment deployment = options.lockDeployment();
         OperatorAnnouncement announcement =
                 CertificateAdmin.resetAuthority(deployment, options.getOperatorName(deployment));
         Path file = deployment.directory().resolve(ANNOUNCEMENT_FILE);
@@ -162,29 +174,31 @@ public final class CertificateCommand {
     void revokeCertificate(
             @Mixin OperatorOptions options,
             @Parameters(paramLabel = "NODE", description = "A name from 'node list'.") String name,
-            @Option(
-                            names = "--force",
-                            description = "Proceed even if fewer than 3 other nodes run, which stops the operator.")
-                    boolean isForced)
+            @Mixin RevocationGuard guard)
             throws IOException, InterruptedException {
-        Deployment deployment = options.loadDeployment();
+        Deployment deployment = options.lockDeployment();
         var _ = deployment.getOperatorNode(options.getOperatorName(deployment), name);
+        OperatorStatus status = findStatus(options, deployment);
         try (AdminSession session = options.openSession()) {
-            long runningCount = new CertificateAdmin(session)
-                    .listCertificates().stream()
-                            .filter(other -> !other.node().equals(name) && other.isPresented())
-                            .count();
-            if (runningCount < MIN_RUNNING_NODES && !isForced) {
-                throw new CommandException(
-                        ExitCode.REFUSED,
-                        "too_few_nodes",
-                        "only %d other nodes run, and the operator needs %d; start or add one first, or pass --force"
-                                .formatted(runningCount, MIN_RUNNING_NODES));
-            }
+            guard.requireRemainingQuorum(name, new CertificateAdmin(session).listCertificates(), status);
             new OperatorAnnouncer(session).revokeNodes(List.of(name));
             options.output.printResult(
                     Map.of("revoked", name),
                     "Revoked %s. Now run 'signonce node replace %s --host HOST'.".formatted(name, name));
+        }
+    }
+
+    private static @Nullable OperatorStatus findStatus(OperatorOptions options, Deployment deployment)
+            throws InterruptedException {
+        var newest = new AtomicReference<OperatorStatus>();
+        try (var admin = new OperatorAdmin(
+                deployment, options.getOperatorName(deployment), STATUS_TIMEOUT, options.output::printProgress)) {
+            return admin.waitForStatus("the shards to serve", status -> {
+                newest.set(status);
+                return status.isSettled();
+            });
+        } catch (CallFailedException timeout) {
+            return newest.get();
         }
     }
 }

@@ -74,11 +74,15 @@ public final class KeysCommand {
             throw new IllegalArgumentException("the passphrase needs at least %d characters, got %d"
                     .formatted(MIN_PASSPHRASE_LENGTH, passphrase.length));
         }
-        Set<String> paths = KeyBackup.writeBackup(deployment, options.file, passphrase);
+        KeyBackup.Summary summary = KeyBackup.writeBackup(deployment, options.file, passphrase);
         output.printResult(
-                Map.of("backup_file", options.file, "files", paths),
+                Map.of("backup_file", options.file, "files", summary.paths(), "omitted_files", summary.omittedPaths()),
                 "Wrote %d files to %s. Keep it offline, apart from its passphrase."
-                        .formatted(paths.size(), options.file));
+                                .formatted(summary.paths().size(), options.file)
+                        + (summary.omittedPaths().isEmpty()
+                                ? ""
+                                : "\nOmitted, as neither keys nor configuration: "
+                                        + String.join(", ", summary.omittedPaths())));
     }
 
     @Command(name = "restore", description = "Create the cluster directory from a backup.")

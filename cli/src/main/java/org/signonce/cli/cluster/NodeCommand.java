@@ -65,8 +65,15 @@ public final class NodeCommand {
             @Option(names = "--host", paramLabel = "HOST", description = "Host of the new node.") @Nullable String host,
             @Mixin HostOptions hostOptions)
             throws IOException, InterruptedException {
-        Deployment deployment = options.loadDeployment();
+        Deployment deployment = options.lockDeployment();
         String operator = options.getOperatorName(deployment);
+        if (name != null
+                && host != null
+                && !deployment.getOperatorNode(operator, name).host().equals(host)) {
+            throw new IllegalArgumentException(
+                    "%s keeps its host %s; to move it, run 'signonce node replace %s --host %s'"
+                            .formatted(name, deployment.getNode(name).host(), name, host));
+        }
         try (OperatorAdmin admin = options.connect()) {
             admin.describeOperator();
             var provisioner = new NodeProvisioner(options, admin);
@@ -106,7 +113,7 @@ public final class NodeCommand {
     void removeNode(
             @Mixin OperatorOptions options, @Parameters(paramLabel = "NODE", description = NODE_HELP) String name)
             throws IOException, InterruptedException {
-        Deployment deployment = options.loadDeployment();
+        Deployment deployment = options.lockDeployment();
         try (OperatorAdmin admin = options.connect()) {
             if (!new OperatorAnnouncer(admin.getSession()).getRevokedNames().contains(name)) {
                 var _ = deployment.getOperatorNode(options.getOperatorName(deployment), name);
@@ -128,7 +135,7 @@ public final class NodeCommand {
             @Parameters(index = "1", paramLabel = "HOST:PORT", description = "The address in its node.json.")
                     String address)
             throws IOException {
-        Deployment deployment = options.loadDeployment();
+        Deployment deployment = options.lockDeployment();
         NodeSpec node = NodeLayout.describeExistingNode(
                 deployment, name, Endpoint.of(options.getOperatorName(deployment), address));
         new DeploymentGenerator(deployment, /* exposesMetrics= */ false).addNode(node);

@@ -18,31 +18,58 @@ import org.signonce.cluster.local.LocalCluster;
 
 /** The steps that {@code node add}, {@code remove} and {@code replace} share. Each is safe to repeat. */
 record NodeProvisioner(OperatorOptions options, OperatorAdmin admin) {
+    private static final String SPECIFICATION_SUFFIX = ".specification";
+
     /** Returns the node that {@code retry} names under {@code retryKey}, or generates one. A null {@code host} is this machine. */
     NodeSpec findOrCreateNode(RetryRecord retry, String retryKey, @Nullable String host, HostOptions hostOptions)
             throws IOException {
         Deployment deployment = options.loadDeployment();
-        Optional<String> createdName = retry.findValue(retryKey, String.class);
-        for (NodeSpec node : deployment.nodes()) {
-            if (createdName.equals(Optional.of(node.name()))) {
-                return node;
-            }
+        // Records of version 0.3.0 hold only the name, of a node that is in the manifest.
+        Optional<NodeSpec> chosen = retry.findValue(retryKey + SPECIFICATION_SUFFIX, NodeSpec.class)
+                .or(() -> retry.findValue(retryKey, String.class).flatMap(deployment::findNode));
+        var announcer = new OperatorAnnouncer(admin.getSession());
+        if (chosen.isPresent() && isNameTaken(deployment, announcer.getRevokedNames(), chosen.get())) {
+            retry.removeValue(retryKey + SPECIFICATION_SUFFIX);
+            chosen = Optional.empty();
+        }
+        NodeSpec node = chosen.isPresent()
+                ? chosen.get()
+                : retry.storeIfAbsent(
+                        retryKey + SPECIFICATION_SUFFIX,
+                        NodeSpec.class,
+                        chooseNode(deployment, announcer.getRevokedNames(), host, hostOptions));
+        retry.markHalfDone();
+        if (host == null) {
+            LocalCluster.addNode(deployment, node);
+        } else {
+            new DeploymentGenerator(deployment, hostOptions.exposesMetrics).addNode(node);
+        }
+        return node;
+    }
+
+    private NodeSpec chooseNode(
+            Deployment deployment, Set<String> revokedNames, @Nullable String host, HostOptions hostOptions)
+            throws IOException {
+        // A new session sees the nodes that this command has added.
+        try (AdminSession session = options.openSession()) {
+            new OperatorAnnouncer(session).requireIssuingDirectory();
         }
         String operator = options.getOperatorName(deployment);
-        Set<String> revokedNames = new OperatorAnnouncer(admin.getSession()).getRevokedNames();
-        NodeSpec node;
         if (host != null) {
-            node = NodeLayout.createNextNode(
+            return NodeLayout.createNextNode(
                     deployment, operator, revokedNames, HostList.requireHost(host), hostOptions.firstPort);
-            new DeploymentGenerator(deployment, hostOptions.exposesMetrics).addNode(node);
-        } else if (deployment.listOperatorNodes(operator).stream().allMatch(NodeProvisioner::isLocal)) {
-            node = LocalCluster.addNode(deployment, operator, revokedNames);
-        } else {
+        }
+        if (!deployment.listOperatorNodes(operator).stream().allMatch(NodeProvisioner::isLocal)) {
             throw new IllegalArgumentException(
                     "pass --host, because the nodes of %s run on other machines".formatted(operator));
         }
-        retry.storeIfAbsent(retryKey, String.class, node.name());
-        return node;
+        return LocalCluster.chooseNextNode(deployment, operator, revokedNames);
+    }
+
+    /** Other commands may have used or revoked the name since an interrupted run chose it. */
+    private static boolean isNameTaken(Deployment deployment, Set<String> revokedNames, NodeSpec node) {
+        return revokedNames.contains(node.name())
+                || !deployment.findNode(node.name()).orElse(node).equals(node);
     }
 
     static boolean isLocal(NodeSpec node) {

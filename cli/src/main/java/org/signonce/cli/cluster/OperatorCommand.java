@@ -140,10 +140,18 @@ public final class OperatorCommand {
     void leaveNetwork(
             @Mixin RegistryOptions options, @Parameters(paramLabel = "NAME", description = "The operator.") String name)
             throws IOException {
-        BondView bond;
-        try (RegistryClient registry = options.connect()) {
-            bond = BondView.fetch(registry, name, RegistryClient.findOperatorKey(registry.fetchOperatorNames(), name));
-        }
+        BondCommand.runRelease(options, name, bond -> {
+            requireFreeToLeave(name, bond);
+            if (bond.amount() == 0) {
+                options.output.printResult(Map.of("released_amount", 0), "%s has no bond left".formatted(name));
+            }
+            return bond.amount() > 0;
+        });
+        options.output.printProgress(
+                "No payment needs %s any more. Stop its nodes and erase their disks.".formatted(name));
+    }
+
+    private static void requireFreeToLeave(String name, BondView bond) {
         if (!bond.unretiredCommitteeIds().isEmpty()) {
             throw new CommandException(
                     ExitCode.REFUSED,
@@ -158,13 +166,6 @@ public final class OperatorCommand {
                     "%s can leave %s. Keep its nodes running until then, and repeat the command"
                             .formatted(name, bond.describeRelease()));
         }
-        if (bond.amount() > 0) {
-            new BondCommand().releaseBond(options, name);
-        } else {
-            options.output.printResult(Map.of("released_amount", 0), "%s has no bond left".formatted(name));
-        }
-        options.output.printProgress(
-                "No payment needs %s any more. Stop its nodes and erase their disks.".formatted(name));
     }
 
     /** A registration cannot be changed, so an unusable one is refused here. */

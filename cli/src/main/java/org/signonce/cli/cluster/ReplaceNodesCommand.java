@@ -41,7 +41,7 @@ final class ReplaceNodesCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         hosts.forEach(HostList::requireHost);
-        Deployment deployment = options.loadDeployment();
+        Deployment deployment = options.lockDeployment();
         String operator = options.getOperatorName(deployment);
         RetryRecord.runOnce(
                 options.getDirectory(), List.of("node replace", operator, names, hosts), options.output, retry -> {
@@ -102,6 +102,10 @@ final class ReplaceNodesCommand implements Callable<Integer> {
             admin.drainNode(name);
         }
 
+        // A drain does not wait for a new node that is down.
+        admin.waitForStatus(
+                "the nodes %s to replace the shard map's voters".formatted(newNames),
+                current -> oldNames.stream().noneMatch(current::isVoter));
         options.output.printProgress("Step 3 of 3: removing the old nodes");
         provisioner.removeNodes(oldNames);
         options.output.printResult(

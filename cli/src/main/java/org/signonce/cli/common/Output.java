@@ -30,11 +30,16 @@ public final class Output {
         return format == Format.JSON;
     }
 
-    /** Prints {@code value} as one line of JSON with snake_case keys, or {@code text}, according to the format. */
+    /** Prints {@code value} as one line of JSON with snake_case keys, or {@code text}, according to the format. Throws if that fails. */
     public void printResult(Object value, String text) {
         PrintWriter out = command.commandLine().getOut();
         out.println(isJson() ? formatJson(value) : text.stripTrailing());
-        out.flush();
+        if (out.checkError()) {
+            throw new CommandException(
+                    ExitCode.ERROR,
+                    "output_failed",
+                    "the command has run, but its result could not be written to stdout");
+        }
     }
 
     static String formatJson(Object value) {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.runtime.config.AtomicFiles;
 import picocli.CommandLine.Command;
@@ -42,6 +43,9 @@ final class EventsCommand extends ApiCommand {
     void execute() throws IOException, InterruptedException {
         String path = "/v1/events" + dates.formatQuery() + "&limit=" + PaymentFeedQuery.MAX_LIMIT
                 + DateOptions.formatParameter("type", type);
+        if (cursorFile != null) {
+            KeyFiles.requireNoSecret(cursorFile);
+        }
         String cursor = cursorFile != null && Files.exists(cursorFile)
                 ? AtomicFiles.readPublic(cursorFile).strip()
                 : null;
@@ -67,7 +71,7 @@ final class EventsCommand extends ApiCommand {
         }
     }
 
-    private void printEvents(JsonNode events) throws IOException {
+    private void printEvents(JsonNode events) {
         if (output.isJson()) {
             events.forEach(event -> output.printResult(event, ""));
         } else if (!events.isEmpty()) {
@@ -76,8 +80,5 @@ final class EventsCommand extends ApiCommand {
             output.printResult(events, hasPrinted ? table.substring(table.indexOf('\n') + 1) : table);
         }
         hasPrinted |= !events.isEmpty();
-        if (System.out.checkError()) {
-            throw new IOException("cannot write to standard output; the cursor stays before these events");
-        }
     }
 }

@@ -2,12 +2,14 @@ package org.signonce.cli.merchant;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
+import org.signonce.cli.common.RetryRecord;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
@@ -138,6 +140,7 @@ public final class MerchantCommand {
         if (apiKeyFile == null) {
             output.printResult(Map.of("merchant", merchant, "api_key", credential.toApiKey()), credential.toApiKey());
         } else {
+            OutputFile.API_KEY.requireReplaceable(apiKeyFile);
             AtomicFiles.writePrivate(apiKeyFile, credential.toApiKey() + "\n");
             output.printResult(Map.of("merchant", merchant, "file", apiKeyFile.toString()), "Wrote " + apiKeyFile);
         }
@@ -149,14 +152,27 @@ public final class MerchantCommand {
     void revokeApiKey(@Mixin ApiKeyOptions options, @Mixin Output output) throws IOException {
         TokenFiles files = options.getTokenFiles();
         var scope = new CredentialScope(getMerchant(options.network, options.merchantHex), options.terminalId);
-        files.addRevocation(scope, options.listGatewayFiles());
-        output.printResult(
-                Map.of(
-                        "merchant",
-                        scope.merchant(),
-                        "file",
-                        files.getRevocationFile().toString()),
-                "Revoked. Copy %s to each gateway that runs on another machine.".formatted(files.getRevocationFile()));
+        Path directory = files.secretFile().toAbsolutePath().resolveSibling(".");
+        var _ = files.readRevocations();
+        RetryRecord.runOnce(directory, List.of("merchant revoke-key", scope), output, retry -> {
+            long previousCount = retry.storeIfAbsent(
+                    "revocation_count", Long.class, (long) Collections.frequency(files.readRevocations(), scope));
+            files.addRevocation(scope, previousCount, options.listGatewayFiles());
+            output.printResult(
+                    Map.of(
+                            "merchant",
+                            scope.merchant(),
+                            "file",
+                            files.getRevocationFile().toString(),
+                            "resumed",
+                            retry.isResumed()),
+                    "Revoked. Copy %s to each gateway that runs on another machine.%s"
+                            .formatted(
+                                    files.getRevocationFile(),
+                                    retry.isResumed()
+                                            ? "\nThis completed an earlier revocation. To revoke a key that was issued since then, run the command again."
+                                            : ""));
+        });
     }
 
     @Command(name = "endpoints", description = "Print the URLs of a local cluster's HTTP API, one per gateway.")
@@ -172,6 +188,7 @@ public final class MerchantCommand {
             throws IOException {
         Deployment deployment = Deployment.load(cluster.getDirectory());
         if (certificateFile != null) {
+            OutputFile.CA_CERTIFICATE.requireReplaceable(certificateFile);
             AtomicFiles.writePublic(
                     certificateFile,
                     deployment

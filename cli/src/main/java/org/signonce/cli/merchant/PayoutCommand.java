@@ -10,6 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.cli.common.IdConverter;
 import org.signonce.cli.common.SelfCheckingKeys;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.NetworkParameters;
@@ -33,7 +34,12 @@ final class PayoutCommand extends ApiCommand {
     @Option(names = "--key-file", required = true, paramLabel = "FILE", description = "The merchant's key.")
     private Path keyFile;
 
-    @Option(names = "--payout-id", required = true, paramLabel = "TEXT", description = "Commands with one ID pay once.")
+    @Option(
+            names = "--payout-id",
+            converter = IdConverter.class,
+            required = true,
+            paramLabel = "TEXT",
+            description = "Commands with one ID pay once.")
     private String payoutId;
 
     @Option(names = "--to", paramLabel = "KEY", description = "The one recipient.")

@@ -8,24 +8,28 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.signonce.protocol.InvisibleCharacters;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
 
-/** Reads a CSV file with the columns {@code recipient} and {@code amount}. It ignores other columns and empty rows. */
+/** Reads a CSV file with the columns {@code recipient} and {@code amount}. It ignores other columns, empty rows and a title. */
 final class PayoutFile {
     private static final String SEPARATORS = ",;\t";
+
+    /** Half of a key, so that a mistyped one matches too. */
+    private static final Pattern KEY_FRAGMENT = Pattern.compile("\\p{XDigit}{31}");
 
     private PayoutFile() {}
 
     /** Returns the amounts in the order of the file. */
     static Map<PublicKey, Long> readAmounts(Path file, Function<String, PublicKey> keyParser) throws IOException {
-        String text = AtomicFiles.readPublic(file).replace("\uFEFF", "");
+        String text = AtomicFiles.readPublic(file);
         for (int index = 0; index < SEPARATORS.length(); index++) {
             List<List<String>> rows = new ArrayList<>();
             boolean isValid = parseRows(text, SEPARATORS.charAt(index), rows);
@@ -33,16 +37,52 @@ final class PayoutFile {
                 List<String> header = rows.get(rowIndex).stream()
                         .map(cell -> cell.toLowerCase(Locale.ROOT))
                         .toList();
-                if (Collections.frequency(header, "recipient") == 1 && Collections.frequency(header, "amount") == 1) {
+                if (header.contains("recipient") && header.contains("amount")) {
                     if (!isValid) {
-                        throw new IllegalArgumentException(
-                                "%s, row %d: a quotation mark is misplaced".formatted(file, rows.size() + 1));
+                        throw createRowError(file, rows.size(), "a quotation mark is misplaced");
                     }
+                    requireUnambiguousLayout(file, rows, rowIndex, header);
                     return parseAmounts(file, rows, rowIndex + 1, header, keyParser);
                 }
             }
         }
         throw new IllegalArgumentException(file + " must be a UTF-8 CSV file with the header row 'recipient,amount'");
+    }
+
+    /** Refuses a file in which a recipient or an amount may stand anywhere but in its one column below the header. */
+    private static void requireUnambiguousLayout(
+            Path file, List<List<String>> rows, int headerIndex, List<String> header) {
+        for (int index = 0; index < headerIndex; index++) {
+            List<String> cells =
+                    rows.get(index).stream().filter(cell -> !cell.isEmpty()).toList();
+            if (cells.size() > 1 || cells.stream().anyMatch(KEY_FRAGMENT.asPredicate())) {
+                throw createRowError(
+                        file,
+                        index,
+                        "it is above the header in row %d; move the header to the top".formatted(headerIndex + 1));
+            }
+        }
+        for (String name : List.of("recipient", "amount")) {
+            if (header.stream()
+                            .filter(cell ->
+                                    cell.replaceAll("[^\\p{L}\\p{N}]", "").equals(name))
+                            .count()
+                    > 1) {
+                throw createRowError(file, headerIndex, "several columns are named '%s'".formatted(name));
+            }
+        }
+        for (int index = headerIndex; index < rows.size(); index++) {
+            if (rows.get(index).stream()
+                    .anyMatch(cell -> cell.lines().count() > 1
+                            && KEY_FRAGMENT.matcher(cell).find())) {
+                throw createRowError(
+                        file, index, "a quoted cell spans several lines and holds a key; check its quotation marks");
+            }
+        }
+    }
+
+    private static IllegalArgumentException createRowError(Path file, int rowIndex, String cause) {
+        return new IllegalArgumentException("%s, row %d: %s".formatted(file, rowIndex + 1, cause));
     }
 
     /** Adds the rows up to the first syntax error to {@code rows}, and returns whether there is none. */
@@ -53,7 +93,9 @@ final class PayoutFile {
                 .with(CsvSchema.emptySchema().withColumnSeparator(separator))
                 .readValues(text)) {
             while (parsed.hasNextValue()) {
-                rows.add(parsed.nextValue().stream().map(String::strip).toList());
+                rows.add(parsed.nextValue().stream()
+                        .map(InvisibleCharacters::stripEdges)
+                        .toList());
             }
             return true;
         } catch (JsonProcessingException _) {
@@ -79,13 +121,22 @@ final class PayoutFile {
                     throw new IllegalArgumentException(
                             "it has %d cells, and the header has %d".formatted(row.size(), header.size()));
                 }
+                int nextIndex = header.indexOf("amount") + 1;
+                if (nextIndex < header.size()
+                        && header.get(nextIndex).isEmpty()
+                        && row.get(nextIndex).matches("[0-9.]+")) {
+                    throw new IllegalArgumentException(
+                            "the amount is followed by '%s' in a column without a name".formatted(row.get(nextIndex)));
+                }
+                if (row.get(header.indexOf("recipient")).equalsIgnoreCase("recipient")) {
+                    throw new IllegalArgumentException("it is a second header; remove it");
+                }
                 PublicKey recipient = keyParser.apply(row.get(header.indexOf("recipient")));
                 if (amounts.put(recipient, parseAmount(row.get(header.indexOf("amount")))) != null) {
                     throw new IllegalArgumentException("an earlier row has the same recipient; add the two amounts");
                 }
             } catch (IllegalArgumentException exception) {
-                throw new IllegalArgumentException(
-                        "%s, row %d: %s".formatted(file, index + 1, exception.getMessage()), exception);
+                throw createRowError(file, index, String.valueOf(exception.getMessage()));
             }
         }
         if (amounts.isEmpty()) {

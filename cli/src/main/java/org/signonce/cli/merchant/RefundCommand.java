@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.signonce.cli.common.IdConverter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,6 +19,7 @@ final class RefundCommand extends ApiCommand {
 
     @Option(
             names = "--refund-id",
+            converter = IdConverter.class,
             required = true,
             paramLabel = "TEXT",
             description = "Commands with one ID refund once.")

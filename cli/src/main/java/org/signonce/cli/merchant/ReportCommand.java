@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.signonce.cli.common.CommandException;
@@ -40,9 +41,10 @@ final class ReportCommand extends ApiCommand {
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException("--write must name a file, got the directory " + file);
         }
+        OutputFile.REPORT.requireReplaceable(file);
         AtomicFiles.createDirectories(
                 Objects.requireNonNull(file.toAbsolutePath().getParent()));
-        Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
+        Path partialFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".partial");
         try (ApiClient client = openClient();
                 InputStream report = client.openResponse("/v1/settlement/report" + dates.formatQuery(), null)) {
             try (OutputStream target = Files.newOutputStream(partialFile)) {

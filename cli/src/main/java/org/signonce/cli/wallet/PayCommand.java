@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.cli.common.RetryRecord;
 import org.signonce.cli.merchant.SampleMerchant;
 import org.signonce.client.Invoice;
 import org.signonce.client.Terminal;
@@ -19,6 +22,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
@@ -34,7 +38,10 @@ import picocli.CommandLine.Option;
                 + "of the local cluster's sample merchant. With --invoice it only signs, offline.")
 @SuppressWarnings("NullAway.Init") // picocli injects the required group.
 final class PayCommand extends WalletSubcommand {
-    private record Paid(Hash spendId, long amount, PublicKey merchant, long latencyMillis, long spendable) {}
+    private static final Duration REVERSAL_TIMEOUT_MARGIN = Duration.ofSeconds(10);
+
+    private record Paid(
+            Hash spendId, long amount, PublicKey merchant, long latencyMillis, long spendable, boolean resumed) {}
 
     private static final class Price {
         @Option(names = "--amount", paramLabel = "N", description = "The price, in minor units: 280 for 2.80.")
@@ -84,27 +91,86 @@ final class PayCommand extends WalletSubcommand {
         Path terminalDirectory =
                 directory.resolve("terminals").resolve(credential.merchant() + "-" + credential.terminalId());
         try (Terminal terminal = Terminal.open(network, terminalDirectory, credential)) {
-            Tap tap = terminal.beginTap(price.amount);
-            if (terminal.connect() == 0) {
-                throw new CommandException(
-                        ExitCode.UNAVAILABLE, "unavailable", "no gateway is ready; nothing was signed");
-            }
-            Payment payment = signWithCurrentFunds(wallet, () -> wallet.pay(tap.getInvoice()));
-            long startNanos = System.nanoTime();
-            TapResult result = terminal.submit(tap, payment, Duration.ofMillis(timeoutMillis));
-            long latencyMillis =
-                    Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-            awaitReversals(terminal);
-            if (result.refusal() == RefusalCode.CONFLICT) {
-                resynchronizeOffsets(wallet);
-            }
-            requireAccepted(result);
-            long spendable = wallet.getBalance().spendable();
-            output.printResult(
-                    new Paid(payment.id(), price.amount, credential.merchant(), latencyMillis, spendable),
-                    "Accepted %d in %d ms; %d left to spend.%nSpend %s"
-                            .formatted(price.amount, latencyMillis, spendable, payment.id()));
+            RetryRecord.runOnce(
+                    directory,
+                    List.of("pay", credential.merchant(), credential.terminalId(), price.amount),
+                    output,
+                    retry -> {
+                        Payment earlier = retry.findValue("payment", String.class)
+                                .map(hex -> Payment.CODEC.decode(
+                                        network.parameters().networkId(),
+                                        HexFormat.of().parseHex(hex)))
+                                .orElse(null);
+                        if (earlier != null && completeEarlierTap(terminal, credential, earlier)) {
+                            printAcceptance(wallet, earlier, 0, /* isResumed= */ true);
+                        } else {
+                            retry.discardValues();
+                            submitNewTap(wallet, terminal, retry);
+                        }
+                    });
         }
+    }
+
+    /** Returns whether the tap of an unfinished run is paid. The terminal reverses it unless it has logged the acceptance. */
+    private boolean completeEarlierTap(Terminal terminal, GatewayCredential credential, Payment payment) {
+        Duration timeout = Duration.ofMillis(timeoutMillis);
+        try {
+            terminal.awaitReversals(timeout.plus(REVERSAL_TIMEOUT_MARGIN));
+        } catch (CallFailedException _) {
+            throw describeUnknownOutcome(payment, "a reversal is pending");
+        }
+        SettlementOutcome status = terminal.getPaymentStatus(payment.spend());
+        return switch (status.state()) {
+            case VOIDED, REFUND_DUE -> false;
+            case RECEIVED, CONFIRMED, CLAIMED, REFUNDED, REFUND_OWED -> true;
+            // It was never submitted, or its certificate is on its way to the ledger.
+            case UNKNOWN ->
+                terminal.submit(Tap.resume(credential, payment.spend()), payment, timeout)
+                        .isAccepted();
+            case REFUSED ->
+                throw describeUnknownOutcome(
+                        payment, Objects.requireNonNull(status.refusal()).getDescription());
+        };
+    }
+
+    private static CommandException describeUnknownOutcome(Payment payment, String reason) {
+        return new CommandException(
+                ExitCode.UNAVAILABLE,
+                "pending",
+                "the outcome of spend %s of an earlier run is not known yet (%s); repeat this command, which pays once"
+                        .formatted(payment.id(), reason));
+    }
+
+    private void submitNewTap(Wallet wallet, Terminal terminal, RetryRecord retry) throws IOException {
+        Tap tap = terminal.beginTap(price.amount);
+        if (terminal.connect() == 0) {
+            throw new CommandException(ExitCode.UNAVAILABLE, "unavailable", "no gateway is ready; nothing was signed");
+        }
+        Payment payment = signWithCurrentFunds(wallet, () -> wallet.pay(tap.getInvoice()));
+        retry.storeIfAbsent("payment", String.class, HexFormat.of().formatHex(payment.encode()));
+        long startNanos = System.nanoTime();
+        TapResult result = terminal.submit(tap, payment, Duration.ofMillis(timeoutMillis));
+        long latencyMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+        if (!result.isAccepted()) {
+            retry.discardValues();
+        }
+        awaitReversals(terminal);
+        if (result.refusal() == RefusalCode.CONFLICT) {
+            resynchronizeOffsets(wallet);
+        }
+        requireAccepted(result);
+        printAcceptance(wallet, payment, latencyMillis, /* isResumed= */ false);
+    }
+
+    private void printAcceptance(Wallet wallet, Payment payment, long latencyMillis, boolean isResumed) {
+        long spendable = wallet.getBalance().spendable();
+        String summary = isResumed
+                ? "Accepted %d in an earlier run; to pay a second time, run the command again.".formatted(price.amount)
+                : "Accepted %d in %d ms;".formatted(price.amount, latencyMillis);
+        output.printResult(
+                new Paid(
+                        payment.id(), price.amount, payment.spend().payee().key(), latencyMillis, spendable, isResumed),
+                "%s %d left to spend.%nSpend %s".formatted(summary, spendable, payment.id()));
     }
 
     private void awaitReversals(Terminal terminal) {

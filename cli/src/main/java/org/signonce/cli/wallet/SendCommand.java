@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.cli.common.IdConverter;
 import org.signonce.cli.common.RetryRecord;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Transfer;
@@ -27,6 +28,7 @@ final class SendCommand extends WalletSubcommand {
 
     @Option(
             names = "--request-id",
+            converter = IdConverter.class,
             paramLabel = "ID",
             description =
                     "Commands with one ID send once. Default: that of an unfinished run with the same KEY and N, or a new one.")

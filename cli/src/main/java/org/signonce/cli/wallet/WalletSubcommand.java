@@ -26,6 +26,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.storage.DirectoryLockedException;
 import org.signonce.runtime.storage.StorageException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,6 +59,8 @@ abstract class WalletSubcommand implements Callable<Integer> {
             return ExitCode.OK;
         } catch (DecodeException exception) {
             throw new CommandException(ExitCode.USAGE, "malformed", String.valueOf(exception.getMessage()));
+        } catch (DirectoryLockedException exception) {
+            throw exception;
         } catch (StorageException exception) {
             throw new CommandException(ExitCode.ERROR, "storage_error", String.valueOf(exception.getMessage()));
         }

@@ -40,6 +40,14 @@ public final class Tap {
         this.invoice = invoice;
     }
 
+    /**
+     * Returns the tap that {@code spend} pays, for a process that ended without its result. Submit the same payment again only
+     * while the terminal has no pending reversal, and the ledger none of this spend.
+     */
+    public static Tap resume(GatewayCredential credential, Spend spend) {
+        return new Tap(credential, new Invoice(credential.merchant(), spend.amount(), spend.paymentId()));
+    }
+
     public GatewayCredential getCredential() {
         return credential;
     }

@@ -36,7 +36,11 @@ public final class CertificateAdmin {
             String expiry,
             @Nullable String error) {
         public boolean isPresented() {
-            return error == null && !state.equals("revoked");
+            return error == null && !isRevoked();
+        }
+
+        public boolean isRevoked() {
+            return state.equals("revoked");
         }
     }
 
@@ -63,6 +67,13 @@ public final class CertificateAdmin {
                 .toList();
     }
 
+    /** Throws if the cluster directory is an outdated copy, whose certificates would cut the nodes off. */
+    public void requireIssuingDirectory() {
+        if (announcer != null) {
+            announcer.requireIssuingDirectory();
+        }
+    }
+
     /** Gives the CA's certificate a new validity period. Its key stays, so copies of the previous certificate keep working. */
     public void renewAuthority() {
         if (announcer != null) {
@@ -74,6 +85,7 @@ public final class CertificateAdmin {
 
     /** Issues a new key and certificate to the administrator and to each node, and returns the nodes. */
     public List<NodeSpec> renewCertificates(Duration lifetime) {
+        requireIssuingDirectory();
         CertificateAuthority authority = keys.readAuthority();
         replaceAdminIdentity(authority);
         installCertificates(authority, lifetime, listUnrevokedNodes());

@@ -3,7 +3,6 @@ package org.signonce.cluster.admin;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -11,9 +10,6 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKeyFactory;
@@ -22,6 +18,7 @@ import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Directories;
+import org.signonce.cluster.KeyFiles;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
 
@@ -38,27 +35,15 @@ public record KeyBackup(int formatVersion, String salt, String nonce, String cip
     private static final int NONCE_BYTES = 12;
     private static final int KEY_BITS = 256;
     private static final int TAG_BITS = 128;
-    private static final int MAX_DEPTH = 3;
-
-    /** No component starts with a dot, which excludes retry records and paths outside the directory. */
-    private static final Pattern INCLUDED_PATH = Pattern.compile("([^./][^/]*/)*[^./][^/]*\\.(json|pem|key|secret)");
 
     private record Content(Map<String, String> files) {}
 
-    /** Writes a new backup {@code file}, checks that it decrypts, and returns the paths that it holds. */
-    public static Set<String> writeBackup(Deployment deployment, Path file, char[] passphrase) throws IOException {
-        if (Files.exists(file)) {
-            throw new FileAlreadyExistsException(
-                    file.toString(), null, "a backup is never overwritten; choose another name");
-        }
-        Path directory = deployment.directory().toRealPath();
-        Map<String, String> files = new TreeMap<>();
-        try (Stream<Path> paths = Files.walk(directory, MAX_DEPTH, FileVisitOption.FOLLOW_LINKS)) {
-            paths.filter(Files::isRegularFile)
-                    .map(path -> directory.relativize(path).toString())
-                    .filter(INCLUDED_PATH.asMatchPredicate())
-                    .forEach(path -> files.put(path, AtomicFiles.readPublic(directory.resolve(path))));
-        }
+    /** The relative paths that a backup holds, and those of the user's other files in the directory. */
+    public record Summary(Set<String> paths, Set<String> omittedPaths) {}
+
+    /** Writes a new backup {@code file}, and checks that it decrypts. */
+    public static Summary writeBackup(Deployment deployment, Path file, char[] passphrase) throws IOException {
+        BackupFiles files = BackupFiles.readDirectory(deployment.directory());
         String salt = generateBytes(SALT_BYTES);
         String nonce = generateBytes(NONCE_BYTES);
         byte[] ciphertext = applyCipher(
@@ -66,12 +51,16 @@ public record KeyBackup(int formatVersion, String salt, String nonce, String cip
                 passphrase,
                 salt,
                 nonce,
-                Json.format(new Content(files)).getBytes(StandardCharsets.UTF_8));
-        AtomicFiles.writePrivate(
-                file,
-                Json.format(new KeyBackup(
-                        FORMAT_VERSION, salt, nonce, Base64.getEncoder().encodeToString(ciphertext))));
-        return readFiles(file, passphrase).keySet();
+                Json.format(new Content(files.contents)).getBytes(StandardCharsets.UTF_8));
+        var backup =
+                new KeyBackup(FORMAT_VERSION, salt, nonce, Base64.getEncoder().encodeToString(ciphertext));
+        // Removable media may lack the hard links that AtomicFiles.createPrivate needs.
+        if (Files.exists(file)) {
+            throw new FileAlreadyExistsException(
+                    file.toString(), null, "a backup is never overwritten; choose another name");
+        }
+        AtomicFiles.writePrivate(file, Json.format(backup));
+        return new Summary(readFiles(file, passphrase).keySet(), files.omittedPaths);
     }
 
     /** Creates {@code directory} from a backup, completely or not at all, and returns the restored paths. */
@@ -85,13 +74,13 @@ public record KeyBackup(int formatVersion, String salt, String nonce, String cip
         AtomicFiles.createDirectories(parent);
         Path staging = Files.createTempDirectory(parent, ".restore-");
         try {
-            files.forEach((path, text) -> {
-                if (path.endsWith(".json")) {
-                    AtomicFiles.writePublic(staging.resolve(path), text);
-                } else {
-                    AtomicFiles.writePrivate(staging.resolve(path), text);
+            for (Map.Entry<String, String> entry : files.entrySet()) {
+                Path target = staging.resolve(entry.getKey());
+                AtomicFiles.writePrivate(target, entry.getValue());
+                if (entry.getKey().endsWith(".json") && !KeyFiles.holdsSecret(target)) {
+                    AtomicFiles.writePublic(target, entry.getValue());
                 }
-            });
+            }
             Files.move(staging, directory);
             AtomicFiles.syncPath(parent);
         } finally {
@@ -115,7 +104,9 @@ public record KeyBackup(int formatVersion, String salt, String nonce, String cip
         Map<String, String> files = Json.parse(
                         file.toString(), new String(plaintext, StandardCharsets.UTF_8), Content.class)
                 .files();
-        if (!files.keySet().stream().allMatch(INCLUDED_PATH.asMatchPredicate())) {
+        if (files.keySet().stream()
+                .map(Path::of)
+                .anyMatch(path -> path.isAbsolute() || path.normalize().startsWith(".."))) {
             throw new IllegalArgumentException(
                     "%s holds a path that is not part of a cluster directory".formatted(file));
         }

@@ -98,7 +98,9 @@ public final class OperatorAnnouncer {
         // The operator's nodes come first, so that a revocation protects them even while the ledger is down.
         session.callNodes(listOwnNodes(), AccessMethods.PUT_ANNOUNCEMENT, announcement);
         Path publicFile = session.deployment.directory().resolve(OperatorGenerator.PUBLIC_FILE);
-        if (Files.exists(publicFile)) {
+        // The issuer may keep another operator's file in this directory.
+        if (Files.exists(publicFile)
+                && Json.read(publicFile, OperatorRecord.class).key().equals(votingKey.getPublicKey())) {
             Json.write(publicFile, announcement.operator());
             if (isUnregistered()) {
                 session.reportProgress("%s is not registered yet; send the updated %s to the issuer"
@@ -127,6 +129,19 @@ public final class OperatorAnnouncer {
                 votingKey.getPublicKey(), session.organization, session.keys.readCaCertificates(), addresses);
         return OperatorAnnouncement.sign(
                 session.directory.parameters().networkId(), ++serial, operator, List.copyOf(revokedNames), votingKey);
+    }
+
+    /** Also requires that the network trusts the CA that issues this directory's certificates. */
+    public void requireIssuingDirectory() {
+        requireCurrentDirectory();
+        if (announced != null
+                && !Pem.parseCertificates(announced.caCertificate())
+                        .contains(session.keys.readAuthority().getCertificate())) {
+            throw new CallFailedException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "%s is a copy from before the end of a CA replacement; use a newer backup, or run 'signonce certificate replace-ca'"
+                            .formatted(session.deployment.directory()));
+        }
     }
 
     /** A directory from an old backup would withdraw the newer CA, or omit the newer nodes. */

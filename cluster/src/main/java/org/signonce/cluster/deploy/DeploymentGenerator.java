@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.NodeConfig;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
@@ -26,6 +28,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.directory.NetworkDirectory.GatewayGroup;
@@ -57,7 +60,7 @@ public final class DeploymentGenerator {
 
     /** Writes keys and configurations. Data directories are left to {@code init} or {@link #initializeNodes}. */
     public void generateFiles() throws IOException {
-        requireUnusedDirectory();
+        reserveDirectory();
         try {
             writeFiles();
         } catch (IOException | RuntimeException e) {
@@ -66,7 +69,7 @@ public final class DeploymentGenerator {
         }
     }
 
-    void requireUnusedDirectory() throws IOException {
+    void reserveDirectory() throws IOException {
         if (Deployment.exists(deployment.directory())
                 || Stream.of(
                                 deployment.getNodesDirectory(),
@@ -75,6 +78,9 @@ public final class DeploymentGenerator {
                         .anyMatch(Files::exists)) {
             throw new FileAlreadyExistsException(deployment.directory().toString(), null, "it holds another cluster");
         }
+        // Of two concurrent commands only one creates this, so the other neither overwrites nor deletes its keys.
+        AtomicFiles.createDirectories(deployment.directory());
+        Files.createDirectory(deployment.getOrganizationsDirectory());
     }
 
     private void writeFiles() throws IOException {
@@ -106,13 +112,22 @@ public final class DeploymentGenerator {
                         NodeContext.load(deployment.getConfigFile(node)), NodeInitializer.Mode.GENESIS));
     }
 
-    /** Writes the directory of an additional node and records the node in the manifest. */
+    /** Writes the directory of an additional node and records the node in the manifest. Safe to repeat. */
     public void addNode(NodeSpec node) throws IOException {
-        writeNodeDirectory(node);
-        deployment.withNode(node).saveManifest();
+        Path configFile = deployment.getConfigFile(node);
+        if (!Files.exists(configFile)
+                || !NodeConfig.read(configFile, Map.of())
+                        .address()
+                        .equals(node.toEndpoint().toAddress())) {
+            writeNodeDirectory(node);
+        }
+        if (deployment.findNode(node.name()).isEmpty()) {
+            deployment.withNode(node).saveManifest();
+        }
     }
 
-    private void writeNodeDirectory(NodeSpec node) throws IOException {
+    /** Refuses to overwrite the directory of another node. */
+    public void writeNodeDirectory(NodeSpec node) throws IOException {
         Map<String, Object> controller = new LinkedHashMap<>(topology.controller());
         controller.put("replication_factor", topology.replicationFactor());
         var options = new OrganizationDirectory.NodeOptions(

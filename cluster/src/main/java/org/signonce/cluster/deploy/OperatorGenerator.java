@@ -30,7 +30,7 @@ public final class OperatorGenerator {
             throw new IllegalArgumentException("the network already has an organization named '%s'".formatted(name));
         }
         var generator = new DeploymentGenerator(deployment, exposesMetrics);
-        generator.requireUnusedDirectory();
+        generator.reserveDirectory();
         OrganizationDirectory keys = deployment.getOrganization(name);
         keys.generateKeys(name, Role.GUARANTOR);
         String certificate = keys.readAuthority().getCertificatePem();

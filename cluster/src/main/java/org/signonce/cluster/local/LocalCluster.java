@@ -81,19 +81,27 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(Deployment.load(FileNames.resolveLinks(directory)), null);
     }
 
-    /** Adds an initialized node of an operator to the cluster directory, on free ports, and does not start it. */
-    public static NodeSpec addNode(Deployment deployment, String operatorName, Set<String> revokedNames)
+    /** Returns an additional node of an operator, on free ports. */
+    public static NodeSpec chooseNextNode(Deployment deployment, String operatorName, Set<String> revokedNames)
             throws IOException {
         try (PortReservation ports = PortReservation.reserve(1, NodeSpec.PORT_COUNT)) {
-            NodeSpec node = NodeLayout.createNextNode(
+            return NodeLayout.createNextNode(
                     deployment,
                     operatorName,
                     revokedNames,
                     NodeLayout.LOOPBACK_HOST,
                     ports.getFirstPort(0, NodeSpec.PORT_COUNT));
-            new DeploymentGenerator(deployment, /* exposesMetrics= */ false).addNode(node);
+        }
+    }
+
+    /** Adds {@code node} to the cluster directory with an initialized disk, and does not start it. Safe to repeat. */
+    public static void addNode(Deployment deployment, NodeSpec node) throws IOException {
+        if (!deployment.nodes().contains(node)) {
+            // A node starts only once it is in the manifest, so these are the unused files of an interrupted run.
+            Directories.deleteRecursively(deployment.getNodeDirectory(node));
+            new DeploymentGenerator(deployment, /* exposesMetrics= */ false).writeNodeDirectory(node);
             NodeInitializer.initialize(NodeContext.load(deployment.getConfigFile(node)), NodeInitializer.Mode.JOIN);
-            return node;
+            deployment.withNode(node).saveManifest();
         }
     }
 

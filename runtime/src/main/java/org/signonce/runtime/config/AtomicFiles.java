@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -21,12 +22,24 @@ public final class AtomicFiles {
 
     /** Creates or replaces a world-readable file, and creates its directory if needed. */
     public static void writePublic(Path path, String content) {
-        write(path, content, "rw-r--r--");
+        write(path, content, "rw-r--r--", /* replacesFile= */ true);
     }
 
     /** Creates or replaces a file that only its owner can read at any time, and creates its directory if needed. */
     public static void writePrivate(Path path, String content) {
-        write(path, content, "rw-------");
+        write(path, content, "rw-------", /* replacesFile= */ true);
+    }
+
+    /** Like {@link #writePrivate}, but returns false and changes nothing if the file exists, even if another process has just created it. */
+    public static boolean createPrivate(Path path, String content) {
+        return write(path, content, "rw-------", /* replacesFile= */ false);
+    }
+
+    /** Deletes a file durably, if it exists. */
+    public static void deleteFile(Path path) throws IOException {
+        if (Files.deleteIfExists(path)) {
+            syncPath(path.toAbsolutePath().resolveSibling("."));
+        }
     }
 
     /** Reads UTF-8 text, without the byte order mark that some editors write. */
@@ -82,7 +95,7 @@ public final class AtomicFiles {
         return new ConfigException("cannot read %s: %s".formatted(path, reason), exception);
     }
 
-    private static void write(Path path, String content, String permissions) {
+    private static boolean write(Path path, String content, String permissions, boolean replacesFile) {
         Path directory = FileNames.requireDecoded(path)
                 .toAbsolutePath()
                 .resolveSibling(".")
@@ -91,11 +104,23 @@ public final class AtomicFiles {
             createDirectories(directory);
             // Files.createTempFile creates the file with mode 600.
             Path temporaryPath = Files.createTempFile(directory, ".", ".partial");
-            Files.writeString(temporaryPath, content);
-            Files.setPosixFilePermissions(temporaryPath, PosixFilePermissions.fromString(permissions));
-            syncPath(temporaryPath);
-            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-            syncPath(directory);
+            try {
+                Files.writeString(temporaryPath, content);
+                Files.setPosixFilePermissions(temporaryPath, PosixFilePermissions.fromString(permissions));
+                syncPath(temporaryPath);
+                if (replacesFile) {
+                    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+                } else {
+                    // Files.move checks for an existing file and renames in two steps, and link(2) does both in one.
+                    Files.createLink(path, temporaryPath);
+                }
+                return true;
+            } catch (FileAlreadyExistsException _) {
+                return false;
+            } finally {
+                Files.deleteIfExists(temporaryPath);
+                syncPath(directory);
+            }
         } catch (IOException exception) {
             throw new ConfigException("cannot write %s: %s".formatted(path, exception), exception);
         }

@@ -1,0 +1,175 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.systemtests.ClusterExtension.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.TokenFiles;
+import org.signonce.protocol.api.gateway.CredentialScope;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** Commands have one effect when they are killed after each write, cannot write their result, and run twice at once. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class RepeatedCommandTest {
+    @RegisterExtension
+    static final ClusterExtension CLUSTER = new ClusterExtension(ClusterExtension.createSmallTopology()
+            .operators(1)
+            .committeeSize(1)
+            .threshold(1)
+            .ledgerMirrors(false)
+            .build());
+
+    private final Path cluster = CLUSTER.getDeployment().directory();
+
+    @Test
+    void walletFundsSendsAndPaysOnce() throws Exception {
+        Path wallet = CLUSTER.createDirectory("wallet");
+        CLUSTER.runCommand("wallet", "create", "-w", wallet).requireSuccess();
+        String recipient = ClusterExtension.generateKey().getPublicKey().toChecksummedHex();
+        PublicKey merchant = CLUSTER.createMerchant().getPublicKey();
+        Path apiKeyFile = wallet.resolve("terminal.key");
+        CLUSTER.runCommand("merchant", "api-key", "--merchant", merchant, "--terminal=1", "--write", apiKeyFile)
+                .requireSuccess();
+
+        new FaultyCommand(wallet, "wallet", "fund", "-w", wallet, "--issue", "--amount=5000").repeatUntilSuccess();
+        new FaultyCommand(wallet, "wallet", "send", "-w", wallet, "--to", recipient, "--amount=1000")
+                .repeatUntilSuccess();
+        Object[] pay = {
+            "wallet", "pay", "-w", wallet, "--amount=280", "--timeout-ms=20000", "--api-key-file", apiKeyFile
+        };
+        JsonNode paid = new FaultyCommand(wallet, pay).repeatUntilSuccess();
+
+        assertThat(paid.get("resumed").asBoolean()).isTrue();
+        assertThat(paid.get("spendable").asLong()).isEqualTo(3720);
+        assertThat(CommandResult.runCommand(pay).requireSuccess().stdout()).contains("3440 left");
+        waitUntil(
+                "the merchant has both payments",
+                () -> CLUSTER.getLedger().getAccount(merchant).balance() == 560);
+    }
+
+    @Test
+    void accountIssuesAndTransfersOnce() throws Exception {
+        Path keyFile = cluster.resolve("payer.key");
+        PublicKey payer = KeyFiles.generateSigningKey(keyFile).getPublicKey();
+        PublicKey payee = ClusterExtension.generateKey().getPublicKey();
+
+        repeatCommand(cluster, "account", "issue", "--to", payer.toChecksummedHex(), "--amount=1000");
+        repeatCommand(
+                cluster,
+                "account",
+                "transfer",
+                "--key-file",
+                keyFile,
+                "--to",
+                payee.toChecksummedHex(),
+                "--amount=100");
+
+        assertThat(CLUSTER.getLedger().getAccount(payer).balance()).isEqualTo(900);
+        assertThat(CLUSTER.getLedger().getAccount(payee).balance()).isEqualTo(100);
+    }
+
+    @Test
+    void operatorRegistersBondsAndLeavesOnce() throws Exception {
+        repeatCommand(
+                cluster,
+                "operator",
+                "register",
+                JoinedOperator.generateFiles(CLUSTER, "leaver").getPublicFile());
+        repeatCommand(cluster, "committee", "register", 7, "--operators=operator-0", "--threshold=1");
+        for (List<String> release : List.of(List.of("operator", "leave"), List.of("bond", "release"))) {
+            assertThat(repeatCommand(cluster, "bond", "post", "leaver", "--issue", "--amount=500")
+                            .at("/bond/amount")
+                            .asLong())
+                    .isEqualTo(500);
+            assertThat(repeatCommand(cluster, release.get(0), release.get(1), "leaver")
+                            .get("released_amount")
+                            .asLong())
+                    .isEqualTo(500);
+            assertThat(CLUSTER.runCommand("bond", "show", "leaver", "--output=json")
+                            .parseStdout()
+                            .at("/bonds/0/amount")
+                            .asText())
+                    .isEqualTo("0");
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void acquirerRotatesAndRevokesOnce() throws Exception {
+        Path acquirer = cluster.resolve("organizations/acquirer");
+        PublicKey merchant = CLUSTER.createMerchant().getPublicKey();
+
+        repeatCommand(acquirer, "merchant", "revoke-key", "--merchant", merchant, "--terminal=7");
+        JsonNode rotation = repeatCommand(acquirer, "acquirer", "rotate-key");
+
+        assertThat(TokenFiles.ofDirectory(acquirer).readRevocations())
+                .containsOnlyOnce(new CredentialScope(merchant, 7L));
+        assertThat(rotation.get("resumed").asBoolean()).isTrue();
+        assertThat(CLUSTER.runCommand("acquirer", "show", "--output=json")
+                        .parseStdout()
+                        .get("reversal_key"))
+                .isEqualTo(rotation.get("reversal_key"));
+    }
+
+    @Test
+    void operatorChangesItsShardsAndNodesOnceAndKeepsItsQuorum() throws Exception {
+        JoinedOperator acme = JoinedOperator.generateFiles(CLUSTER, "acme");
+        acme.startNodes();
+        CLUSTER.runCommand("operator", "register", acme.getPublicFile()).requireSuccess();
+        int shardCount = fetchStatus(acme).get("shards").size();
+
+        repeatOperatorCommand(acme, "shard", "split", 0);
+        assertThat(fetchStatus(acme).get("shards")).hasSize(shardCount + 1);
+        repeatOperatorCommand(acme, "shard", "merge", 0);
+        assertThat(fetchStatus(acme).get("shards")).hasSize(shardCount);
+
+        repeatOperatorCommand(acme, "node", "replace", "acme-3");
+        repeatOperatorCommand(acme, "node", "add");
+        List<String> expectedNames = List.of("acme-0", "acme-1", "acme-2", "acme-4", "acme-5");
+        assertThat(fetchStatus(acme).get("nodes").findValuesAsText("node_id")).hasSameElementsAs(expectedNames);
+        assertThat(Deployment.load(acme.directory()).nodes())
+                .map(NodeSpec::name)
+                .isEqualTo(expectedNames);
+
+        // A draining spare runs, and never becomes a voter.
+        acme.runCommand("node", "drain", "acme-5").requireSuccess();
+        acme.runCommand("certificate", "revoke", "acme-0").requireSuccess();
+        assertThat(acme.runCommand("certificate", "revoke", "acme-1", "--force").stderr())
+                .contains("only 2 of the shard map's 4 voters would remain");
+        assertThat(acme.runCommand("certificate", "list", "--output=json")
+                        .parseStdout()
+                        .findValuesAsText("state"))
+                .containsOnlyOnce("revoked");
+    }
+
+    private static JsonNode fetchStatus(JoinedOperator operator) {
+        return operator.runCommand("node", "list", "--output=json")
+                .requireSuccess()
+                .parseStdout();
+    }
+
+    private JsonNode repeatCommand(Path recordDirectory, Object... arguments) throws Exception {
+        return new FaultyCommand(recordDirectory, appendClusterOption(cluster, arguments)).repeatUntilSuccess();
+    }
+
+    private static void repeatOperatorCommand(JoinedOperator operator, Object... arguments) throws Exception {
+        new FaultyCommand(operator.directory(), appendClusterOption(operator.directory(), arguments))
+                .repeatUntilSuccess();
+    }
+
+    private static Object[] appendClusterOption(Path directory, Object[] arguments) {
+        return Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + directory))
+                .toArray();
+    }
+}
