@@ -70,7 +70,8 @@ final class AccountHistory {
         long[] keyHashes = new long[spends.size()];
         Arrays.setAll(
                 keyHashes,
-                index -> spends.get(index).spend().payee().key().point().word0());
+                index -> rowsByKey.computeKeyHash(
+                        spends.get(index).spend().payee().key().point()));
         table.prefetchRows(rowsByKey.findCandidates(keyHashes));
     }
 
@@ -84,7 +85,7 @@ final class AccountHistory {
         if (row == RowIndex.NO_ROW) {
             row = rowCount++;
             table.setHash(row, KEY, account.point());
-            rowsByKey.add(account.point().word0(), row);
+            rowsByKey.add(rowsByKey.computeKeyHash(account.point()), row);
         }
         movement.writeTo(scratch.reset().writeVarint(table.get(row, POINTER)).writeVarint(height));
         long index = table.get(row, INDEX) + 1;
@@ -145,7 +146,7 @@ final class AccountHistory {
     /** Requires that the table is restored, and rebuilds the index from it. */
     void restore(ByteReader reader) {
         rowCount = SnapshotParts.readInt(reader);
-        rowsByKey.addAll(rowCount, _ -> true, row -> table.get(row, KEY));
+        rowsByKey.addAll(rowCount, _ -> true, row -> rowsByKey.computeKeyHash(table.getHash(row, KEY)));
     }
 
     /** Returns the oldest checkpoint above the query's upper bounds, or {@code newest} if there is none. */
@@ -179,7 +180,8 @@ final class AccountHistory {
 
     int findRow(PublicKey account) {
         return rowsByKey.find(
-                account.point().word0(), row -> table.getHash(row, KEY).equals(account.point()));
+                rowsByKey.computeKeyHash(account.point()),
+                row -> table.getHash(row, KEY).equals(account.point()));
     }
 
     private ByteReader openBlob(HistorySource source, long pointer) {

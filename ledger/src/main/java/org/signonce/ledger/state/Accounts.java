@@ -149,7 +149,7 @@ final class Accounts {
         for (int row = 0; row < rowCount; row++) {
             balanceTotal += table.get(row, BALANCE);
         }
-        rowsByKey.addAll(rowCount, _ -> true, row -> table.get(row, KEY));
+        rowsByKey.addAll(rowCount, _ -> true, row -> rowsByKey.computeKeyHash(table.getHash(row, KEY)));
         SnapshotParts.readEach(reader, () -> addDebt((Credit.RefundRequest) Credit.readFrom(reader)));
     }
 
@@ -193,7 +193,7 @@ final class Accounts {
         if (row == RowIndex.NO_ROW) {
             row = rowCount++;
             table.setHash(row, KEY, account.point());
-            rowsByKey.add(account.point().word0(), row);
+            rowsByKey.add(rowsByKey.computeKeyHash(account.point()), row);
         }
         return row;
     }
@@ -209,6 +209,7 @@ final class Accounts {
 
     private int findRow(PublicKey account) {
         return rowsByKey.find(
-                account.point().word0(), row -> table.getHash(row, KEY).equals(account.point()));
+                rowsByKey.computeKeyHash(account.point()),
+                row -> table.getHash(row, KEY).equals(account.point()));
     }
 }

@@ -12,6 +12,7 @@ import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
@@ -127,8 +128,9 @@ final class LockTable {
 
     @Nullable
     LockEntry findClosed(LockReference lock) {
-        return historyIndex.findByPrefix(
+        LockEntry entry = historyIndex.findByPrefix(
                 HistoryIndex.Kind.CLOSED_LOCK, lock.idWord0(), lock.idWord1(), LockEntry::readFrom);
+        return entry != null && hasNamedCommittee(entry, lock) ? entry : null;
     }
 
     int findRow(Hash lockId) {
@@ -142,13 +144,19 @@ final class LockTable {
             Hash lockId = getId(candidate);
             return lockId.word0() == lock.idWord0() && lockId.word1() == lock.idWord1();
         });
-        return row == RowIndex.NO_ROW ? null : getSpentCoins(row);
+        return row != RowIndex.NO_ROW && hasNamedCommittee(getEntry(row), lock) ? getSpentCoins(row) : null;
+    }
+
+    /** Access control checks only the committee that {@code lock} names. */
+    private static boolean hasNamedCommittee(LockEntry entry, LockReference lock) {
+        return entry.terms().committeeId() == PartitionKey.getCommitteeId(lock.partitionKey());
     }
 
     /** Returns the first of an owner's live locks; {@link #getNextRow} returns the others. */
     int findFirstRow(PublicKey owner) {
         return firstRowsByOwner.find(
-                owner.point().word0(), row -> definitions.getHash(row, OWNER).equals(owner.point()));
+                firstRowsByOwner.computeKeyHash(owner.point()),
+                row -> definitions.getHash(row, OWNER).equals(owner.point()));
     }
 
     int getNextRow(int row) {
@@ -267,9 +275,7 @@ final class LockTable {
         }
         rowsById.addAll(rowCount, row -> hasFlag(row, LIVE), row -> definitions.get(row, ID));
         firstRowsByOwner.addAll(
-                rowCount,
-                row -> hasFlag(row, LIVE) && getPreviousRow(row) == RowIndex.NO_ROW,
-                row -> definitions.get(row, OWNER));
+                rowCount, row -> hasFlag(row, LIVE) && getPreviousRow(row) == RowIndex.NO_ROW, this::computeOwnerHash);
     }
 
     private SpentCoins getSpentCoins(int row) {
@@ -282,7 +288,7 @@ final class LockTable {
         int firstRow = findFirstRow(owner);
         if (firstRow == RowIndex.NO_ROW) {
             setLinks(row, RowIndex.NO_ROW, RowIndex.NO_ROW);
-            firstRowsByOwner.add(owner.point().word0(), row);
+            firstRowsByOwner.add(firstRowsByOwner.computeKeyHash(owner.point()), row);
             return;
         }
         int nextRow = getNextRow(firstRow);
@@ -303,10 +309,14 @@ final class LockTable {
             setLinks(previousRow, getPreviousRow(previousRow), nextRow);
             return;
         }
-        firstRowsByOwner.remove(definitions.get(row, OWNER), row);
+        firstRowsByOwner.remove(computeOwnerHash(row), row);
         if (nextRow != RowIndex.NO_ROW) {
-            firstRowsByOwner.add(definitions.get(row, OWNER), nextRow);
+            firstRowsByOwner.add(computeOwnerHash(row), nextRow);
         }
+    }
+
+    private long computeOwnerHash(int row) {
+        return firstRowsByOwner.computeKeyHash(definitions.getHash(row, OWNER));
     }
 
     private int getPreviousRow(int row) {

@@ -53,7 +53,7 @@ final class ReturnBalances {
             int row = rowCount++;
             table.setHash(row, OWNER, owner.point());
             table.set(row, COMMITTEE, committeeId);
-            rowsByOwner.add(owner.point().word0(), row);
+            rowsByOwner.add(rowsByOwner.computeKeyHash(owner.point()), row);
             batch.addEntry(Entries.encodeReturnCollection(owner, committeeId));
         }
     }
@@ -98,12 +98,12 @@ final class ReturnBalances {
     void restore(ByteReader reader) {
         rowCount = SnapshotParts.readInt(reader);
         balanceTotal = reader.readVarint();
-        rowsByOwner.addAll(rowCount, _ -> true, row -> table.get(row, OWNER));
+        rowsByOwner.addAll(rowCount, _ -> true, row -> rowsByOwner.computeKeyHash(table.getHash(row, OWNER)));
     }
 
     private int findRow(PublicKey owner, int committeeId) {
         return rowsByOwner.find(
-                owner.point().word0(),
+                rowsByOwner.computeKeyHash(owner.point()),
                 row -> table.get(row, COMMITTEE) == committeeId
                         && table.getHash(row, OWNER).equals(owner.point()));
     }

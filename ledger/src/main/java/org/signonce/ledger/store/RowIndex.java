@@ -3,6 +3,7 @@ package org.signonce.ledger.store;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import org.signonce.protocol.crypto.Hash;
 
 /**
  * A hash index from a 64-bit key hash to a row number, with linear probing. The keys stay in the rows, so the caller
@@ -24,6 +25,12 @@ public final class RowIndex {
     /** @param seed a secret, so that nobody can choose keys that share a probe sequence */
     public RowIndex(long seed) {
         this.seed = seed;
+    }
+
+    /** Returns the hash of a key whose words a caller can choose. The seed enters before the first word. */
+    public long computeKeyHash(Hash key) {
+        long hash = HashCommon.murmurHash3(mix(key.word0()) ^ key.word1());
+        return HashCommon.murmurHash3(hash ^ key.word2()) ^ key.word3();
     }
 
     /** Returns the row with {@code keyHash} for which {@code hasKey} holds, or {@link #NO_ROW}. */

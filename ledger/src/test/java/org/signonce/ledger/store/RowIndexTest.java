@@ -8,6 +8,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.crypto.Hash;
 
 class RowIndexTest {
     @Test
@@ -40,5 +43,21 @@ class RowIndexTest {
                 index.remove(keyHash, row);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void keysThatDifferInOneWordShareNoProbeSequence(int wordIndex) {
+        RowIndex index = new RowIndex(1);
+        int[] comparisonCount = {0};
+        for (int row = 0; row < 2000; row++) {
+            long[] words = {7, 7, 7, 7};
+            words[wordIndex] = row;
+            long keyHash = index.computeKeyHash(new Hash(words[0], words[1], words[2], words[3]));
+            index.find(keyHash, _ -> ++comparisonCount[0] < 0);
+            index.add(keyHash, row);
+        }
+
+        assertThat(comparisonCount[0]).isZero();
     }
 }
