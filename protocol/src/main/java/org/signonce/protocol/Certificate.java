@@ -1,5 +1,7 @@
 package org.signonce.protocol;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -49,6 +51,20 @@ public record Certificate(SignedSpend signedSpend, List<Vote> votes) implements 
             voterBits |= member >= 0 && vote.verify() ? MemberSet.of(member).bits() : 0;
         }
         return new MemberSet(voterBits);
+    }
+
+    /** Returns this certificate with only the first valid vote of each member of {@code committee}. */
+    public Certificate retainValidVotes(Committee committee) {
+        List<Vote> retained = new ArrayList<>();
+        BitSet voters = new BitSet();
+        for (Vote vote : votes) {
+            int member = vote.root().findMemberIndex(committee);
+            if (member >= 0 && !voters.get(member) && vote.verify()) {
+                voters.set(member);
+                retained.add(vote);
+            }
+        }
+        return new Certificate(signedSpend, retained);
     }
 
     @Override

@@ -51,9 +51,7 @@ public final class SpendValidator {
         @Nullable RefusalCode[] refusals = new RefusalCode[payments.size()];
 
         for (int index = 0; index < refusals.length; index++) {
-            Payment payment = payments.get(index);
-            refusals[index] = Validation.toRefusalCode(checkLocks(
-                    payment, needsProofs.test(payment) ? LockProof.BatchInclusion.class::isInstance : _ -> false));
+            refusals[index] = Validation.toRefusalCode(checkLocks(payments.get(index), _ -> false));
         }
         SignatureBatch batch = new SignatureBatch();
         List<PendingProof> proofs = new ArrayList<>();
@@ -64,7 +62,18 @@ public final class SpendValidator {
         }
         boolean[] valid = verifyWithOwnerSignatures(
                 batch, payments.stream().map(Payment::signedSpend).toList(), refusals);
+        // The proofs come last, so the refusal of an unsigned payment does not show whether they were needed.
+        for (int index = 0; index < refusals.length; index++) {
+            if (refusals[index] == null
+                    && needsProofs.test(payments.get(index))
+                    && !verifyInclusionProofs(payments.get(index))) {
+                refusals[index] = RefusalCode.INVALID_LOCK_PROOF;
+            }
+        }
         for (PendingProof proof : proofs) {
+            if (refusals[proof.paymentIndex()] != null) {
+                continue;
+            }
             if (!valid[proof.batchIndex()]) {
                 refusals[proof.paymentIndex()] = RefusalCode.INVALID_LOCK_PROOF;
             } else if (proof.cacheKey() != null) {
@@ -72,6 +81,16 @@ public final class SpendValidator {
             }
         }
         return refusals;
+    }
+
+    private boolean verifyInclusionProofs(Payment payment) {
+        for (int index = 0; index < payment.locks().size(); index++) {
+            if (payment.locks().get(index).proof() instanceof LockProof.BatchInclusion proof
+                    && !verifyLockProof(payment.spend().inputs().get(index).lockId(), proof)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Adds the signed proofs of {@code payment} that {@code cache} lacks to {@code batch} and to {@code output}. */
@@ -123,8 +142,11 @@ public final class SpendValidator {
             addOwnerSignature(batch, certificate.signedSpend());
         }
         for (Certificate certificate : certificates) {
+            Committee committee = committees.apply(certificate.spend().committeeId());
             for (Vote vote : certificate.votes()) {
-                if (vote.root().isVerificationPending()) {
+                if (committee != null
+                        && vote.root().findMemberIndex(committee) >= 0
+                        && vote.root().isVerificationPending()) {
                     rootIndexes.computeIfAbsent(vote.root(), root -> root.addTo(batch));
                 }
             }

@@ -22,7 +22,7 @@ final class LedgerLink {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration QUERY_INTERVAL = Duration.ofMillis(50);
     private static final int MAX_QUEUED_CONFLICTS = 32_768;
-    private static final int MAX_QUERIED_CONFLICTS = 1024;
+    private static final int MAX_QUERIED_CONFLICTS = 64;
     private static final int MAX_SUBMISSIONS_IN_FLIGHT = 16;
 
     private final Environment environment;
@@ -66,14 +66,16 @@ final class LedgerLink {
     }
 
     void queryConflict(ReportSource source, Certificate certificate) {
-        if (source.conflictQueue.size() >= MAX_QUEUED_CONFLICTS) {
+        ArrayDeque<Certificate> queue = source.conflictQueues.computeIfAbsent(
+                ledger.getRouting().getSpendPartition(certificate.spend()), _ -> new ArrayDeque<>());
+        if (queue.size() >= MAX_QUEUED_CONFLICTS / directory.ledgerPartitions().size()) {
             droppedConflicts.increment();
             return;
         }
-        if (source.conflictQueue.isEmpty()) {
-            environment.schedule(QUERY_INTERVAL, () -> sendConflictQuery(source));
+        if (queue.isEmpty()) {
+            environment.schedule(QUERY_INTERVAL, () -> sendConflictQuery(queue));
         }
-        source.conflictQueue.addLast(certificate);
+        queue.addLast(certificate);
     }
 
     private void sendSubmissions() {
@@ -96,19 +98,18 @@ final class LedgerLink {
     }
 
     /** Certificates stay in the queue until they are answered, so a non-empty queue has exactly one query pending. */
-    private void sendConflictQuery(ReportSource source) {
-        List<Certificate> refused =
-                source.conflictQueue.stream().limit(MAX_QUERIED_CONFLICTS).toList();
+    private void sendConflictQuery(ArrayDeque<Certificate> queue) {
+        List<Certificate> refused = queue.stream().limit(MAX_QUERIED_CONFLICTS).toList();
         ledger.findConflicts(refused.stream().map(Certificate::spend).toList(), result -> {
             if (!(result instanceof CallResult.Success<List<List<Certificate>>>(var settled))) {
-                environment.schedule(RETRY_DELAY, () -> sendConflictQuery(source));
+                environment.schedule(RETRY_DELAY, () -> sendConflictQuery(queue));
                 return;
             }
             environment.offload(() -> extractEvidence(refused, settled), evidence -> {
                 evidence.forEach(evidenceListener);
-                refused.forEach(_ -> source.conflictQueue.removeFirst());
-                if (!source.conflictQueue.isEmpty()) {
-                    environment.schedule(QUERY_INTERVAL, () -> sendConflictQuery(source));
+                refused.forEach(_ -> queue.removeFirst());
+                if (!queue.isEmpty()) {
+                    sendConflictQuery(queue);
                 }
             });
         });

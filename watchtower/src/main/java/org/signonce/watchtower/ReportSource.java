@@ -1,6 +1,8 @@
 package org.signonce.watchtower;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import org.signonce.protocol.Certificate;
 
 /** One acquirer, the ledger, or all other callers together. Each has its own limits, so no source can displace another's votes. */
@@ -9,8 +11,8 @@ final class ReportSource {
 
     final String name;
 
-    /** Verified votes for spends that met a conflict refusal, until the ledger has been asked about them. */
-    final ArrayDeque<Certificate> conflictQueue = new ArrayDeque<>();
+    /** Verified votes for spends that met a conflict refusal, by the ledger partition that has to be asked about them. */
+    final Map<Integer, ArrayDeque<Certificate>> conflictQueues = new HashMap<>();
 
     long indexedBytes;
     long verifyingBytes;

@@ -1,6 +1,7 @@
 package org.signonce.watchtower;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,9 +9,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
@@ -24,6 +27,7 @@ import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.VoteTree;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.watchtower.FeedCursor;
 import org.signonce.protocol.api.watchtower.FeedPage;
 import org.signonce.protocol.api.watchtower.FeedQuery;
@@ -44,7 +48,7 @@ import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 
-/** Two watchtowers and a subscriber, with the ledger down throughout. */
+/** Two watchtowers and a subscriber, with the ledger down unless a test starts a partition. */
 class WatchtowerNodeTest {
     private static final Endpoint GATEWAY = Endpoint.parse("acquirer@gateway:1");
     private static final Endpoint RIVAL_GATEWAY = Endpoint.parse("rival@gateway:1");
@@ -354,6 +358,48 @@ class WatchtowerNodeTest {
         assertThat(feed).isEmpty();
     }
 
+    @Test
+    void partitionThatIsDownDelaysNoEvidenceOfAnother() {
+        LedgerRouting routing = new LedgerRouting(directory);
+        Certificate settled = certify(0, 100, 0, 1, 2);
+        int partition = routing.getSpendPartition(settled.spend());
+        simulation
+                .addMachine(routing.getPrimary(partition))
+                .boot()
+                .getNetwork()
+                .register(
+                        LedgerMethods.FIND_CONFLICTS,
+                        (_, _, responder) -> responder.respond(new CertificateBundle(List.of(settled))));
+        Certificate otherRace = Stream.generate(network::createKey)
+                .map(key -> network.certify(network.createPayment(key, network.createLock(key, 10), 0, 10), 1))
+                .filter(certificate -> routing.getSpendPartition(certificate.spend()) != partition)
+                .findFirst()
+                .orElseThrow();
+        var report = new VoteReport(true, new CertificateBundle(List.of(otherRace, certify(0, 50, 0))).encode());
+
+        gateway.getNetwork()
+                .call(WATCHTOWERS.getFirst(), WatchtowerMethods.REPORT_VOTES, report, Duration.ofSeconds(1), _ -> {});
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
+    }
+
+    @Test
+    void restartForgetsNoVoteForASpendThatNeverSettled() {
+        reportFrom(gateway, certify(0, 100, 0));
+        for (int index = 0; index < WATCHTOWERS.size(); index++) {
+            getMachine(index).kill();
+            startWatchtower(getMachine(index), false);
+        }
+
+        reportFrom(gateway, certify(0, 50, 0));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        expectFailure(
+                "a watchtower keeps votes only in memory",
+                () -> assertThat(listConvicted()).isEqualTo(listOperators(0, 1)));
+    }
+
     private void startNetwork(int threshold, int size) {
         network = new TestNetwork(1, threshold, size);
         simulation = new Simulation(1, network.networkId);
@@ -364,7 +410,9 @@ class WatchtowerNodeTest {
                 List.of(),
                 List.of(),
                 List.of(network.committee),
-                List.of(new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:1"), null)),
+                List.of(
+                        new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:1"), null),
+                        new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:2"), null)),
                 List.of(
                         new NetworkDirectory.GatewayGroup(List.of(GATEWAY)),
                         new NetworkDirectory.GatewayGroup(List.of(RIVAL_GATEWAY))),

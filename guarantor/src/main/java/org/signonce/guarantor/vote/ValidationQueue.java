@@ -119,7 +119,7 @@ final class ValidationQueue {
     }
 
     private List<Result> validateRequests(List<Request> requests, List<Payment> payments) {
-        // A payment without proofs is queued only if its locks are known to exist.
+        // A payment without proofs gets a vote only if its locks are known to exist.
         @Nullable RefusalCode[] refusals = validator.validatePayments(payments, VoteRequest::hasProofs);
         List<Result> results = new ArrayList<>();
         int start = 0;

@@ -164,6 +164,8 @@ public final class VoteService {
         store.getTable().prefetchLocks(spends);
         IntPredicate isSuspended = follower.getSuspendedCommittees(primary);
         List<Payment> candidates = new ArrayList<>(payments.size());
+        // These show whether a lock has paid before, so only a payment that its owner has signed gets one.
+        @Nullable RefusalCode[] deferredRefusals = new RefusalCode[payments.size()];
         for (int index = 0; index < payments.size(); index++) {
             Payment payment = payments.get(index);
             long[] provenNumbers = findProvenNumbers(spends.get(index));
@@ -173,8 +175,12 @@ public final class VoteService {
                     : admission.checkShard(
                             primary.getConfiguration(), payment.spend().partitionKey(), lockNumbers);
             pending.lockNumbers()[index] = lockNumbers;
-            pending.refuse(index, refusal);
-            if (refusal == null) {
+            if (refusal == RefusalCode.PROOF_REQUIRED || refusal == RefusalCode.LOCK_EXPIRED) {
+                deferredRefusals[index] = refusal;
+            } else {
+                pending.refuse(index, refusal);
+            }
+            if (pending.refusals()[index] == null) {
                 candidates.add(
                         provenNumbers != null && VoteRequest.hasProofs(payment)
                                 ? VoteRequest.withoutProofs(payment)
@@ -191,7 +197,8 @@ public final class VoteService {
                 }
                 case ValidationQueue.Validated(RefusalCode[] codes) -> {
                     for (int position = 0; position < indexes.length; position++) {
-                        pending.refuse(indexes[position], codes[position]);
+                        int index = indexes[position];
+                        pending.refuse(index, codes[position] == null ? deferredRefusals[index] : codes[position]);
                     }
                     recordCandidates(pending, primary);
                 }

@@ -8,7 +8,6 @@ import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
-import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -47,22 +46,10 @@ final class CertificateForwarder {
             }
         }
         certificatesByGroup.forEach((group, selected) -> environment.offload(
-                () -> encodeValidVotes(selected), bundle -> watchtowers.reportVotes(group, bundle)));
+                () -> new CertificateBundle(selected).encode(), bundle -> watchtowers.reportVotes(group, bundle)));
     }
 
     void forwardStatements(List<CoinRelease> releases) {
         watchtowers.reportStatements(releases);
-    }
-
-    /** Invalid votes would let a submitter fill the ledger's share of the watchtowers' memory. */
-    private static byte[] encodeValidVotes(List<Certificate> certificates) {
-        return new CertificateBundle(certificates.stream()
-                        .map(certificate -> new Certificate(
-                                certificate.signedSpend(),
-                                certificate.votes().stream()
-                                        .filter(Vote::verify)
-                                        .toList()))
-                        .toList())
-                .encode();
     }
 }

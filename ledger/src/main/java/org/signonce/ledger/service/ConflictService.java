@@ -3,6 +3,7 @@ package org.signonce.ledger.service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -13,6 +14,7 @@ import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -83,21 +85,37 @@ public final class ConflictService {
             responder.fail(ErrorCode.OVERLOADED, "too many log reads are outstanding");
         } else {
             logReadCount++;
-            loader.readLog(commandReader -> readCertificates(indexesByPosition, commandReader), result -> {
-                logReadCount--;
-                result.sendTo(responder);
-            });
+            Map<Integer, Committee> committeesById =
+                    partition.getView().getRegistry().getCommitteesById();
+            loader.readLog(
+                    commandReader -> readCertificates(indexesByPosition, commandReader, committeesById), result -> {
+                        logReadCount--;
+                        result.sendTo(responder);
+                    });
         }
     }
 
     private CertificateBundle readCertificates(
-            Map<Long, Set<Integer>> indexesByPosition, LongFunction<byte[]> commandReader) {
+            Map<Long, Set<Integer>> indexesByPosition,
+            LongFunction<byte[]> commandReader,
+            Map<Integer, Committee> committeesById) {
         List<Certificate> found = new ArrayList<>();
         indexesByPosition.forEach((position, indexes) -> {
             List<Certificate> bundle = Command.SettleCertificates.readCertificates(
                     partition.getParameters().networkId(), commandReader.apply(position));
-            indexes.forEach(index -> found.add(bundle.get(index)));
+            indexes.stream()
+                    .limit((long) CertificateBundle.MAX_CERTIFICATES - found.size())
+                    .forEach(index -> found.add(compactCertificate(bundle.get(index), committeesById)));
         });
         return new CertificateBundle(found);
+    }
+
+    /** Earlier releases logged invalid votes too, and a decoded vote holds the tree of its whole bundle. */
+    private Certificate compactCertificate(Certificate certificate, Map<Integer, Committee> committeesById) {
+        Committee committee =
+                Objects.requireNonNull(committeesById.get(certificate.spend().committeeId()));
+        return Certificate.CODEC.decode(
+                partition.getParameters().networkId(),
+                certificate.retainValidVotes(committee).encode());
     }
 }

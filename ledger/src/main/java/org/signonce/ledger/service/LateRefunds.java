@@ -33,10 +33,12 @@ final class LateRefunds {
 
     private final Environment environment;
     private final Partition partition;
+    private final OperationService operationService;
 
     LateRefunds(Environment environment, Partition partition) {
         this.environment = environment;
         this.partition = partition;
+        operationService = new OperationService(partition);
     }
 
     void register() {
@@ -92,7 +94,7 @@ final class LateRefunds {
                 .call(routing.getPrimary(payeePartition), HOLD_FUNDS, hold, BatchMethods.CALL_TIMEOUT, result -> {
                     switch (result) {
                         case CallResult.Success<Decision>(Decision held)
-                        when held.outcome().isRefusal() -> partition.decideUnfundedRefund(signed, callback);
+                        when held.outcome().isRefusal() -> operationService.decideUnfundedRefund(signed, callback);
                         case CallResult.Success<Decision>(Decision held) ->
                             decideWithHold(signed, held.height(), callback);
                         case CallResult.Failure<Decision> failure ->
@@ -105,7 +107,7 @@ final class LateRefunds {
     }
 
     private void decideWithHold(SignedOperation signed, long releaseHeight, Consumer<CallResult<Decision>> callback) {
-        partition.decideHeldRefund(
+        operationService.decideHeldRefund(
                 new Command.RunHeldRefund(signed, releaseHeight),
                 result -> callback.accept(
                         result instanceof CallResult.Success<Decision>(Decision decision)

@@ -15,7 +15,6 @@ import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.CommandRun;
-import org.signonce.ledger.state.FinalRefusals;
 import org.signonce.ledger.state.PartitionState;
 import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.store.HistoryFile;
@@ -23,8 +22,6 @@ import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.api.ledger.Outcome;
-import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -168,45 +165,14 @@ public final class Partition {
                 result -> callback.accept(result instanceof CallResult.Success<ReadSet> ? readSet : createReadSet()));
     }
 
-    /** Like {@link #execute}, once the history that {@code command} reads is loaded. A failure leaves it unapplied. */
+    /** Like {@link #execute}, once the history that {@code command} reads is loaded. A failure may leave it partly applied. */
     void loadAndExecute(Command command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
         commandLoader.compute(readSet, () -> prefetchAndExecute(command), callback);
     }
 
-    /** Like {@link #loadAndExecute}. It fails as a whole, and changes nothing, if a transfer belongs to a refused payout. */
-    void runOperations(Command.RunOperations command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
-        commandLoader.<CallResult<List<Decision>>>compute(
-                readSet,
-                () -> state.getRefusals().containsRefusedPayout(command.operations())
-                        ? new CallResult.Failure<>(
-                                ErrorCode.FAILED_PRECONDITION,
-                                "a transfer has the nonce of a payout that was refused, or that has other transfers")
-                        : new CallResult.Success<>(recordRefusals(command.operations(), prefetchAndExecute(command))),
-                CallResult.forwardFailure(callback, callback));
-    }
-
-    /** Decides a late {@code refund} for which the payee's partition holds no funds. Another attempt may have paid it. */
-    void decideUnfundedRefund(SignedOperation refund, Consumer<CallResult<Decision>> callback) {
-        commandLoader.compute(
-                createReadSet(),
-                () -> {
-                    Decision decision = prefetchAndExecute(new Command.RunOperations(List.of(refund)))
-                            .getFirst();
-                    Decision refusal = new Decision(Outcome.INSUFFICIENT_FUNDS, state.getClosedHeight() + 1);
-                    return recordRefusals(
-                                    List.of(refund),
-                                    List.of(decision.equals(FinalRefusals.NEEDS_HOLD) ? refusal : decision))
-                            .getFirst();
-                },
-                callback);
-    }
-
-    void decideHeldRefund(Command.RunHeldRefund command, Consumer<CallResult<Decision>> callback) {
-        commandLoader.compute(
-                createReadSet(),
-                () -> recordRefusals(List.of(command.refund()), prefetchAndExecute(command))
-                        .getFirst(),
-                callback);
+    /** Runs {@code computation}, which may execute commands, and repeats it until the history that it reads is loaded. */
+    <T> void compute(ReadSet readSet, Supplier<T> computation, Consumer<CallResult<T>> callback) {
+        commandLoader.compute(readSet, computation, callback);
     }
 
     /** Like {@link #loadAndExecute}, but waits for as long as the history is unavailable. */
@@ -250,15 +216,7 @@ public final class Partition {
         return Command.CODEC.decode(getParameters().networkId(), command);
     }
 
-    private List<Decision> recordRefusals(List<SignedOperation> operations, List<Decision> decisions) {
-        List<Command.Refusal> refusals = state.getRefusals().listUnrecorded(operations, decisions);
-        if (!refusals.isEmpty()) {
-            execute(new Command.RecordRefusals(refusals));
-        }
-        return decisions;
-    }
-
-    private List<Decision> prefetchAndExecute(Command command) {
+    List<Decision> prefetchAndExecute(Command command) {
         state.prefetch(command);
         return execute(command);
     }

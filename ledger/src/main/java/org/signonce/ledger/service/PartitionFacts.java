@@ -39,7 +39,7 @@ public final class PartitionFacts implements LedgerFacts {
 
     @Override
     public Collection<Committee> listCommittees() {
-        return getView().getRegistry().getCommitteesById().values();
+        return getView().getRegistry().listActiveCommittees();
     }
 
     @Override

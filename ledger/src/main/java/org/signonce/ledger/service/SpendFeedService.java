@@ -51,7 +51,7 @@ public final class SpendFeedService {
         SpendFeed feed = partition.getView().getSpendFeed();
         advanceCommittedEnd(feed.getEnd());
         List<Integer> committeeIds = SpendFeedMethods.listFollowedIds(
-                partition.getView().getRegistry().getCommitteesById().values(), query.operator());
+                partition.getView().getRegistry().listActiveCommittees(), query.operator());
         IntSet followedIds = new IntOpenHashSet(committeeIds);
         SpendFeedCursor cursor = query.cursor();
         SpendFeedPosition position = cursor.incarnation() == incarnation ? cursor.next() : cursor.committed();

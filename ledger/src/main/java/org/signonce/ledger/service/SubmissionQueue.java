@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the backlog, and restores the arrival order of submissions that are verified in parallel. The end of a batch has
- * a position in the same order, so a certificate that arrived before it precedes that batch's reclaims at any
+ * a position in the same order, so a gateway's certificate that arrived before it precedes that batch's reclaims at any
  * backlog.
  */
 public final class SubmissionQueue {
@@ -34,6 +34,7 @@ public final class SubmissionQueue {
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
     private final Long2LongOpenHashMap backlogBytesByConnection = new Long2LongOpenHashMap();
     private long backlogBytes;
+    private long unorderedBytes;
     private boolean isTurnRunning;
     private boolean isDraining;
 
@@ -45,18 +46,23 @@ public final class SubmissionQueue {
         return backlogBytes;
     }
 
-    /** Reserves capacity for a submission, and returns the task that frees it, or null if the backlog is full. */
+    /**
+     * Reserves capacity for a submission, and returns the task that frees it, or null if the backlog is full. Submissions that are
+     * not {@code isOrdered} on arrival have a backlog of their own.
+     */
     @Nullable
-    Runnable tryReserve(long connectionId, int sizeBytes) {
-        if (backlogBytes >= maxBacklogBytes
+    Runnable tryReserve(long connectionId, int sizeBytes, boolean isOrdered) {
+        if ((isOrdered ? backlogBytes - unorderedBytes : unorderedBytes) >= maxBacklogBytes
                 || backlogBytesByConnection.get(connectionId) > maxBacklogBytes / CONNECTION_SHARE_DIVISOR) {
             return null;
         }
         long weightBytes = Math.max(sizeBytes, MIN_WEIGHT_BYTES);
         backlogBytes += weightBytes;
+        unorderedBytes += isOrdered ? 0 : weightBytes;
         backlogBytesByConnection.addTo(connectionId, weightBytes);
         return () -> {
             backlogBytes -= weightBytes;
+            unorderedBytes -= isOrdered ? 0 : weightBytes;
             if (backlogBytesByConnection.addTo(connectionId, -weightBytes) == weightBytes) {
                 backlogBytesByConnection.remove(connectionId);
             }

@@ -49,10 +49,16 @@ public final class SubmissionService {
 
     /**
      * @param isFromAcquirer whether the caller authenticated as an organization that runs gateways
+     * @param orderedBytes what the submission has reserved in the {@link VerificationLane}
      * @param release frees the submission's share of the backlog
      */
     private record Submission(
-            boolean isFromAcquirer, byte[] bytes, Responder<Receipt> responder, Runnable release, long arrivalNanos) {}
+            boolean isFromAcquirer,
+            byte[] bytes,
+            int orderedBytes,
+            Responder<Receipt> responder,
+            Runnable release,
+            long arrivalNanos) {}
 
     /** What the event loop has to do for a verified submission. The {@code runner} calls back once it has applied it. */
     private record Action(@Nullable Command command, BiConsumer<ReadSet, Runnable> runner) {}
@@ -61,8 +67,10 @@ public final class SubmissionService {
     private final Partition partition;
     private final SubmissionQueue queue;
     private final SubmissionVerifier verifier;
+    private final VerificationLane lane = new VerificationLane();
     private final CertificateForwarder forwarder;
     private final LateRefunds lateRefunds;
+    private final OperationService operationService;
     private final ReversalKeyAnnouncer keyAnnouncer;
     private final Set<String> acquirers = new HashSet<>();
     private final NetworkId networkId;
@@ -84,6 +92,7 @@ public final class SubmissionService {
         forwarder = new CertificateForwarder(
                 environment, partition.getSetup().routing().directory());
         lateRefunds = new LateRefunds(environment, partition);
+        operationService = new OperationService(partition);
         keyAnnouncer = new ReversalKeyAnnouncer(environment, partition);
         partition
                 .getSetup()
@@ -106,66 +115,87 @@ public final class SubmissionService {
     public void register() {
         lateRefunds.register();
         keyAnnouncer.register();
-        serve(LedgerMethods.SUBMIT_CERTIFICATES, this::addToGroup);
-        serve(LedgerMethods.SUBMIT_OPERATIONS, submission -> {
-            boolean isVersion2Scheduled = isVersion2Scheduled();
-            verifyAlone(submission, bytes -> verifier.verifyOperations(bytes, isVersion2Scheduled));
-        });
-        serve(LedgerMethods.SUBMIT_EVIDENCE, submission -> verifyAlone(submission, verifier::verifyEvidence));
-        serve(LedgerMethods.SUBMIT_RELEASES, submission -> {
+        serve(LedgerMethods.SUBMIT_CERTIFICATES, () -> {
             Map<Integer, Committee> committeesById =
                     partition.getView().getRegistry().getCommitteesById();
-            verifyAlone(submission, bytes -> verifier.verifyReleases(bytes, committeesById));
+            return bytes -> verifier.verifyBundles(List.of(verifier.decodeBundle(bytes)), committeesById)
+                    .getFirst();
+        });
+        serve(LedgerMethods.SUBMIT_OPERATIONS, () -> {
+            boolean isVersion2Scheduled = isVersion2Scheduled();
+            return bytes -> verifier.verifyOperations(bytes, isVersion2Scheduled);
+        });
+        serve(LedgerMethods.SUBMIT_EVIDENCE, () -> verifier::verifyEvidence);
+        serve(LedgerMethods.SUBMIT_RELEASES, () -> {
+            Map<Integer, Committee> committeesById =
+                    partition.getView().getRegistry().getCommitteesById();
+            return bytes -> verifier.verifyReleases(bytes, committeesById);
         });
     }
 
-    private void serve(Method<byte[], Receipt> method, Consumer<Submission> onAdmitted) {
+    /** {@code verifications} captures the state that a worker thread needs. */
+    private void serve(
+            Method<byte[], Receipt> method, Supplier<Function<byte[], SubmissionVerifier.Verified>> verifications) {
         environment.getNetwork().register(method, (caller, bytes, responder) -> {
             if (!partition.admit(responder)) {
                 return;
             }
-            Runnable release = queue.tryReserve(caller.connectionId(), bytes.length);
+            boolean isFromAcquirer = acquirers.contains(caller.organization());
+            boolean isOrdered = isFromAcquirer || lane.tryReserveOrdered(bytes.length);
+            int orderedBytes = isOrdered && !isFromAcquirer ? bytes.length : 0;
+            Runnable release = queue.tryReserve(caller.connectionId(), bytes.length, isOrdered);
             if (release == null) {
+                lane.releaseOrdered(orderedBytes);
                 overloadCounter.increment();
                 responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
                 return;
             }
-            onAdmitted.accept(new Submission(
-                    acquirers.contains(caller.organization()),
-                    bytes,
-                    responder,
-                    release,
-                    environment.getMonotonicNanos()));
-        });
-    }
-
-    private void verifyAlone(Submission submission, Function<byte[], SubmissionVerifier.Verified> verification) {
-        verifyAndQueue(() -> {
-            try {
-                return List.of(createApplyAction(submission, verification.apply(submission.bytes())));
-            } catch (DecodeException exception) {
-                return List.of(createRejectAction(submission, exception));
+            var submission = new Submission(
+                    isFromAcquirer, bytes, orderedBytes, responder, release, environment.getMonotonicNanos());
+            Function<byte[], SubmissionVerifier.Verified> verification = verifications.get();
+            if (!isOrdered) {
+                lane.addVerification(
+                        caller.connectionId(),
+                        onVerified -> environment.offload(() -> verifyAlone(submission, verification), actions -> {
+                            queueActions(actions, queue.reserveSlot());
+                            onVerified.run();
+                        }));
+            } else if (method.equals(LedgerMethods.SUBMIT_CERTIFICATES)) {
+                addToGroup(submission);
+            } else {
+                verifyAndQueue(List.of(submission), () -> verifyAlone(submission, verification));
             }
         });
     }
 
-    /** The history is loaded before the turn comes, so that the reads of many submissions overlap. */
-    private void verifyAndQueue(Supplier<List<Action>> verification) {
-        Consumer<List<SubmissionQueue.Turn>> slot = queue.reserveSlot();
-        environment.offload(
-                verification,
-                actions -> partition.prefetch(
-                        actions.stream()
-                                .map(Action::command)
-                                .filter(Objects::nonNull)
-                                .toList(),
-                        readSet -> slot.accept(actions.stream()
-                                .<SubmissionQueue.Turn>map(
-                                        action -> onApplied -> action.runner().accept(readSet, onApplied))
-                                .toList())));
+    private List<Action> verifyAlone(
+            Submission submission, Function<byte[], SubmissionVerifier.Verified> verification) {
+        try {
+            return List.of(createApplyAction(submission, verification.apply(submission.bytes())));
+        } catch (DecodeException exception) {
+            return List.of(createRejectAction(submission, exception));
+        }
     }
 
-    /** Runs {@code action} once every submission that has arrived so far is applied. */
+    private void verifyAndQueue(List<Submission> submissions, Supplier<List<Action>> verification) {
+        Consumer<List<SubmissionQueue.Turn>> slot = queue.reserveSlot();
+        environment.offload(verification, actions -> {
+            submissions.forEach(submission -> lane.releaseOrdered(submission.orderedBytes()));
+            queueActions(actions, slot);
+        });
+    }
+
+    /** The history is loaded before the turn comes, so that the reads of many submissions overlap. */
+    private void queueActions(List<Action> actions, Consumer<List<SubmissionQueue.Turn>> slot) {
+        partition.prefetch(
+                actions.stream().map(Action::command).filter(Objects::nonNull).toList(),
+                readSet -> slot.accept(actions.stream()
+                        .<SubmissionQueue.Turn>map(
+                                action -> onApplied -> action.runner().accept(readSet, onApplied))
+                        .toList()));
+    }
+
+    /** Runs {@code action} once every submission that has its position is applied. */
     void runAfterArrivals(Runnable action) {
         if (!openGroup.isEmpty()) {
             closeGroup();
@@ -197,7 +227,7 @@ public final class SubmissionService {
         lastGroupNanos = environment.getMonotonicNanos();
         Map<Integer, Committee> committeesById =
                 partition.getView().getRegistry().getCommitteesById();
-        verifyAndQueue(() -> verifyGroup(group, committeesById));
+        verifyAndQueue(group, () -> verifyGroup(group, committeesById));
     }
 
     /** Runs on a worker thread. */
@@ -228,6 +258,12 @@ public final class SubmissionService {
     }
 
     private Action createApplyAction(Submission submission, SubmissionVerifier.Verified verified) {
+        // Removing a certificate can add a hash to each tree.
+        if (verified.command() instanceof Command.SettleCertificates settlement
+                && settlement.encodedBundle().length > LedgerMethods.MAX_SUBMISSION_BYTES) {
+            return createRejectAction(
+                    submission, new DecodeException("the valid certificates exceed the size of a submission"));
+        }
         Hash submissionHash = Receipt.hashSubmission(networkId, submission.bytes());
         Consumer<CallResult<List<Decision>>> callback = result -> {
             switch (result) {
@@ -238,7 +274,7 @@ public final class SubmissionService {
                     } else if (!submission.isFromAcquirer()) {
                         forwarder.forward(
                                 verified.certificates(),
-                                decisions,
+                                applied,
                                 partition.getState().getClosedHeight() + 1);
                     }
                     sendReceipt(submission, submissionHash, decisions);
@@ -285,7 +321,7 @@ public final class SubmissionService {
                         isVersion2Scheduled() ? certificates.markFromAcquirer() : certificates,
                         readSet,
                         decisions -> callback.accept(new CallResult.Success<>(decisions)));
-            case Command.RunOperations operations -> partition.runOperations(operations, readSet, callback);
+            case Command.RunOperations operations -> operationService.runOperations(operations, readSet, callback);
             default -> partition.loadAndExecute(command, readSet, callback);
         }
     }

@@ -31,6 +31,7 @@ import org.signonce.protocol.crypto.SignatureBatch;
 final class SubmissionVerifier {
     /**
      * @param refusals for each item, why it failed verification, or null if {@code command} holds it
+     * @param certificates those that {@code command} holds
      */
     record Verified(@Nullable Command command, @Nullable Outcome[] refusals, List<Certificate> certificates) {
         Verified(@Nullable Command command, @Nullable Outcome[] refusals) {
@@ -78,8 +79,9 @@ final class SubmissionVerifier {
             Bundle bundle, @Nullable RefusalCode[] codes, Map<Integer, Committee> committeesById) {
         List<Certificate> certificates = bundle.certificates();
         @Nullable Outcome[] refusals = new Outcome[codes.length];
-        MemberSet[] voters = new MemberSet[codes.length];
-        Arrays.fill(voters, MemberSet.EMPTY);
+        List<Certificate> accepted = new ArrayList<>(codes.length);
+        List<MemberSet> voters = new ArrayList<>(codes.length);
+        boolean hasSurplusVotes = false;
         // Compression pays only for the widest committees, which no earlier release supports.
         boolean isCompressed = false;
         for (int index = 0; index < codes.length; index++) {
@@ -92,16 +94,22 @@ final class SubmissionVerifier {
             } else {
                 Committee committee = Objects.requireNonNull(
                         committeesById.get(certificate.spend().committeeId()));
-                voters[index] = certificate.findVoters(committee);
+                voters.add(certificate.findVoters(committee));
+                boolean isPadded = certificate.votes().size() > voters.getLast().size();
+                accepted.add(isPadded ? certificate.retainValidVotes(committee) : certificate);
+                hasSurplusVotes |= isPadded;
                 isCompressed |= !committee.fitsNarrowFormat();
             }
         }
+        byte[] encoded = hasSurplusVotes || accepted.size() < certificates.size()
+                ? new CertificateBundle(accepted).encode()
+                : bundle.encoded();
         List<SignedSpend> spends =
-                certificates.stream().map(Certificate::signedSpend).toList();
+                accepted.stream().map(Certificate::signedSpend).toList();
         return new Verified(
-                Command.SettleCertificates.create(bundle.encoded(), isCompressed, spends, voters),
+                Command.SettleCertificates.create(encoded, isCompressed, spends, voters.toArray(MemberSet[]::new)),
                 refusals,
-                certificates);
+                accepted);
     }
 
     /** @param isVersion2Scheduled if false, the log must stay readable by the first release */

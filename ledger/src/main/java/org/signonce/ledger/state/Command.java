@@ -13,6 +13,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionSummary;
@@ -46,6 +47,7 @@ public sealed interface Command extends Encodable {
             case RecordEvidence.TAG -> new RecordEvidence(Evidence.readFrom(reader));
             case ReleaseCoins.TAG -> new ReleaseCoins(CoinRelease.LIST_CODEC.read(reader));
             case RecordRefusals.TAG -> new RecordRefusals(SnapshotParts.readAll(reader, Refusal::readFrom));
+            case VoidOversizedSpend.TAG -> new VoidOversizedSpend(Spend.readFrom(reader));
             case RunReclaims.TAG -> new RunReclaims();
             case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
@@ -397,6 +399,19 @@ public sealed interface Command extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeList(refusals);
+        }
+    }
+
+    /**
+     * Completes the reversal of a spend that exceeds one of its locks. Anyone can reverse an invented spend to their own account, so a
+     * refusal would reveal the lock's amount.
+     */
+    record VoidOversizedSpend(Spend spend) implements Command {
+        private static final int TAG = 32;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(spend);
         }
     }
 }

@@ -31,7 +31,11 @@ public final class CommandRun {
             case Command.SettleCertificates settlement -> settlement.spends().size();
             case Command.RunOperations run -> run.operations().size();
             case Command.ReleaseCoins release -> release.releases().size();
-            case Command.RecordEvidence _, Command.HoldFunds _, Command.RunHeldRefund _, Command.Control _ -> 1;
+            case Command.RecordEvidence _,
+                    Command.HoldFunds _,
+                    Command.RunHeldRefund _,
+                    Command.VoidOversizedSpend _,
+                    Command.Control _ -> 1;
         };
         outcomeIds = new byte[itemCount];
     }
@@ -51,7 +55,11 @@ public final class CommandRun {
                 new Command.RunOperations(run.operations().subList(0, appliedCount));
             case Command.ReleaseCoins release ->
                 new Command.ReleaseCoins(release.releases().subList(0, appliedCount));
-            case Command.RecordEvidence _, Command.HoldFunds _, Command.RunHeldRefund _, Command.Control _ -> command;
+            case Command.RecordEvidence _,
+                    Command.HoldFunds _,
+                    Command.RunHeldRefund _,
+                    Command.VoidOversizedSpend _,
+                    Command.Control _ -> command;
         };
     }
 

@@ -13,6 +13,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.EarlyReversalPage;
 import org.signonce.protocol.api.ledger.NoteQuery;
@@ -221,6 +222,7 @@ public final class PartitionState {
                 data.evidenceFeed().publish(evidence);
             case Command.ReleaseCoins release ->
                 data.batch().decide(releases.applyRelease(release.releases().get(index), run.logPosition, index));
+            case Command.VoidOversizedSpend(Spend spend) -> reversals.voidOversizedSpend(spend);
             case Command.HoldFunds hold -> data.accounts().holdFunds(hold);
             case Command.RunHeldRefund(SignedOperation signed, long releaseHeight) ->
                 operationRunner.runRefund(signed, (Operation.Refund) signed.operation(), releaseHeight);

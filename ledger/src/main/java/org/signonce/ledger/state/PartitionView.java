@@ -2,9 +2,12 @@ package org.signonce.ledger.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -196,13 +199,22 @@ public final class PartitionView {
                         : reversals.getWindowEndHeight(spend, certificate));
     }
 
-    /** Returns the settled certificates that conflict with {@code spend}, up to a small limit. */
+    /** Returns the settled certificates that conflict with {@code spend}: a few, and one of each other member that voted for any. */
     public List<CertificateLocation> findConflicts(Spend spend) {
         List<LockEntry> inputLocks = new ArrayList<>();
         if (data.spends().resolveInputs(spend, inputLocks) != null) {
             return List.of();
         }
-        return data.spends().findConflicts(spend, inputLocks).stream()
+        Committee committee =
+                Objects.requireNonNull(data.registry().getCommitteesById().get(spend.committeeId()));
+        return data
+                .spends()
+                .completeConflicts(
+                        spend,
+                        MemberSet.ofAll(committee.operators().size()),
+                        inputLocks,
+                        data.spends().findConflicts(spend, inputLocks))
+                .stream()
                 .filter(record -> !record.isReleased())
                 .map(record -> new CertificateLocation(record.logPosition(), record.bundleIndex()))
                 .toList();

@@ -55,6 +55,7 @@ final class Prefetcher {
             case Command.RunOperations(List<SignedOperation> operations) ->
                 DataNotLoaded.forEach(operations, this::prefetchOperation);
             case Command.ReleaseCoins release -> DataNotLoaded.forEach(release.releases(), releases::prefetchRelease);
+            case Command.VoidOversizedSpend(Spend spend) -> spends.findAnnotation(spend.id());
             case Command.RunHeldRefund held -> prefetchOperation(held.refund());
             case Command.RecordEvidence(Evidence evidence) ->
                 data.evidenceFeed().prefetchDecision(evidence);
@@ -81,8 +82,8 @@ final class Prefetcher {
 
     private void prefetchDecisions(Spend spend) {
         List<LockEntry> inputLocks = new ArrayList<>();
+        spends.findAnnotation(spend.id());
         if (spends.resolveInputs(spend, inputLocks) == null) {
-            spends.findAnnotation(spend.id());
             spends.findCertificateDecision(spend, inputLocks.getFirst(), new SpendAnnotation());
         }
     }
@@ -155,7 +156,10 @@ final class Prefetcher {
             }
             List<SpendHistory.SpentRange> conflicts = spends.findConflicts(spend, inputLocks);
             if (!conflicts.isEmpty()) {
-                prefetchCommands(spends.completeConflicts(arrival, inputLocks, conflicts), spend, conflictIds);
+                prefetchCommands(
+                        spends.completeConflicts(spend, arrival.getVoters(), inputLocks, conflicts),
+                        spend,
+                        conflictIds);
             }
             for (int position = 0; position < inputLocks.size(); position++) {
                 LockEntry lock = inputLocks.get(position);

@@ -55,6 +55,13 @@ public final class RegistryReplica {
         return committeesById;
     }
 
+    /** Returns the committees of which a lock may still be spendable. */
+    public List<Committee> listActiveCommittees() {
+        return committeesById.values().stream()
+                .filter(committee -> batch.getHeight() < getLiabilityEndHeight(committee.id()))
+                .toList();
+    }
+
     /** Lists every committee that is not open as retired, so that wallets of the first release avoid it too. */
     public Registry describe() {
         return createRegistry(committeesById.values().stream()

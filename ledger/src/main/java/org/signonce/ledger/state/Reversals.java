@@ -2,6 +2,7 @@ package org.signonce.ledger.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.Payee;
@@ -107,6 +108,13 @@ final class Reversals {
                 : batch.decide(Outcome.IRREVERSIBLE);
     }
 
+    /** Voids a spend that exceeds one of its locks, and so can never settle. */
+    Decision voidOversizedSpend(Spend spend) {
+        SpendAnnotation annotation =
+                Objects.requireNonNullElseGet(spends.findAnnotation(spend.id()), SpendAnnotation::new);
+        return annotation.reversal != null ? annotation.reversal : recordReversal(spend, annotation, Outcome.VOIDED, 0);
+    }
+
     private Decision recordReversal(Spend spend, SpendAnnotation annotation, Outcome outcome, long refundAmount) {
         Decision decision = batch.decide(outcome);
         annotation.reversal = decision;
@@ -125,7 +133,8 @@ final class Reversals {
         List<LockEntry> inputLocks = new ArrayList<>();
         Outcome refusal = checkRequest(isCurrentKey(signed.signer(), spend), spend, inputLocks);
         if (refusal != null) {
-            return refusal;
+            // No owner has signed the spend, so the answer must not reveal a lock's amount.
+            return refusal == Outcome.RANGE_OUT_OF_BOUNDS ? Outcome.NOT_SETTLED : refusal;
         }
         SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
         Decision certificate = spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation);

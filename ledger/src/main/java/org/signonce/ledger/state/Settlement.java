@@ -86,8 +86,8 @@ final class Settlement {
                             lock, spends.findUnspentRanges(lock, spend.inputs().get(index)));
                 }
             }
-            List<PublicKey> equivocators =
-                    publishEvidence(arrival, run, spends.completeConflicts(arrival, inputLocks, conflicts));
+            List<PublicKey> equivocators = publishEvidence(
+                    arrival, run, spends.completeConflicts(spend, arrival.getVoters(), inputLocks, conflicts));
             decision = batch.decide(annotation.reversal == null ? Outcome.CLAIMED : Outcome.CLAIM_VOIDED);
             annotation.claim = decision;
             addSpendEntry(arrival, decision, outcomeIds);

@@ -49,6 +49,7 @@ final class SpendRecords {
     /** Adds the lock of each input to {@code inputLocks} and returns null, or returns why an input is invalid. */
     @Nullable
     Outcome resolveInputs(Spend spend, List<LockEntry> inputLocks) {
+        Outcome rangeRefusal = null;
         for (Input input : spend.inputs()) {
             LockEntry lock = locks.find(input.lockId());
             if (lock == null) {
@@ -57,11 +58,15 @@ final class SpendRecords {
             Validation validation = SpendValidator.checkInput(
                     spend, input, lock.terms().owner(), lock.terms().committeeId(), lock.amount());
             if (validation instanceof Validation.Refused(RefusalCode refusal)) {
-                return Outcome.fromRefusal(refusal);
+                if (refusal != RefusalCode.RANGE_OUT_OF_BOUNDS) {
+                    return Outcome.fromRefusal(refusal);
+                }
+                // This refusal comes last, so that no other depends on a lock's amount.
+                rangeRefusal = Outcome.RANGE_OUT_OF_BOUNDS;
             }
             inputLocks.add(lock);
         }
-        return null;
+        return rangeRefusal;
     }
 
     /** Returns the decision on the spend's certificate, or null if none has taken effect. */
@@ -93,22 +98,22 @@ final class SpendRecords {
     }
 
     /**
-     * Returns {@code conflicts}, and one more for each voter of {@code arrival} that equivocated only on other spends.
+     * Returns {@code conflicts}, and one more for each of {@code voters} that equivocated only on other spends.
      * Small conflicts thus cannot hide an equivocator, and the committee's size still bounds the certificates to read.
      */
     List<SpendHistory.SpentRange> completeConflicts(
-            Arrival arrival, List<LockEntry> inputLocks, List<SpendHistory.SpentRange> conflicts) {
+            Spend spend, MemberSet voters, List<LockEntry> inputLocks, List<SpendHistory.SpentRange> conflicts) {
         if (!batch.isVersion2()) {
             return conflicts;
         }
         List<SpendHistory.SpentRange> completed = new ArrayList<>(conflicts);
-        MemberSet remainingVoters = arrival.getVoters();
+        MemberSet remainingVoters = voters;
         int releaseCount = 0;
         for (SpendHistory.SpentRange conflict : conflicts) {
             remainingVoters = remainingVoters.subtract(conflict.voters());
         }
         for (int index = 0; index < inputLocks.size() && !remainingVoters.isEmpty(); index++) {
-            Input input = arrival.getSpend().inputs().get(index);
+            Input input = spend.inputs().get(index);
             for (SpendHistory.SpentRange record : findOverlaps(inputLocks.get(index), input, Integer.MAX_VALUE)) {
                 if (record.voters().intersects(remainingVoters)) {
                     remainingVoters = remainingVoters.subtract(record.voters());

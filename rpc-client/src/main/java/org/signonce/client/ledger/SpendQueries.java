@@ -59,7 +59,8 @@ final class SpendQueries {
         new PartitionedCall<Spend, List<Certificate>>(
                         spends,
                         _ -> 1,
-                        LedgerMethods.MAX_QUERY_ITEMS,
+                        // The conflicts of this many spends fit in a response, even in the widest committee.
+                        LedgerMethods.MAX_QUERY_ITEMS / 8,
                         (partition, chunk, onAnswered) -> caller.call(
                                 partition,
                                 LedgerMethods.FIND_CONFLICTS,

@@ -17,6 +17,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
@@ -97,6 +98,23 @@ class VotingTest extends OperatorFixture {
                         oversized.signedSpend(),
                         List.of(new ProvenLock(enlargedLock, lock.provenLock().proof())))))
                 .containsExactly(RefusalCode.LOCK_MISMATCH);
+    }
+
+    @Test
+    void refusalOfAnUnsignedPaymentDoesNotShowWhetherItsLockHasPaid() {
+        var unproven = new ProvenLock(
+                lock.provenLock().lock(), payments.createLock().provenLock().proof());
+        var unsigned = new Payment(
+                new SignedSpend(
+                        payments.createPayment(lock, 500, 1).spend(),
+                        payment.signedSpend().signature()),
+                List.of(unproven));
+
+        for (int round = 0; round < 2; round++) {
+            assertThat(requestWithoutProofs(unsigned)).containsExactly(RefusalCode.INVALID_SIGNATURE);
+            assertRefused(RefusalCode.INVALID_SIGNATURE, unsigned);
+            assertVoted(payment);
+        }
     }
 
     private List<RefusalCode> requestWithoutProofs(Payment sent) {
