@@ -270,7 +270,7 @@ class ActivationTest {
 
     private void awaitNewestRules() {
         ledger.awaitConfirmed(ledger.getSealedHeight() + 6);
-        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(3);
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(4);
     }
 
     private void loadDisks(long seed, boolean hasSnapshots) throws IOException {

@@ -11,6 +11,7 @@ import org.signonce.protocol.api.gateway.PayoutTransfers;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.RefundIds;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -108,6 +109,23 @@ class FinalRefusalTest {
 
         assertThat(refusals).map(Decision::outcome).containsExactly(Outcome.UNKNOWN_COMMITTEE, Outcome.UNAUTHORIZED);
         assertThat(submitOperations(early).getOrThrow()).isEqualTo(refusals);
+    }
+
+    @Test
+    void newestRulesSurviveASnapshot() {
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 30);
+        SignedSpend payment = ledger.createSpend(ledger.fundLock(100), 0, 100, merchant);
+        ledger.submit(ledger.certify(payment));
+        submitRefund(payment, 10, merchant);
+        ledger.restartAll();
+
+        Decision aliased = ledger.submit(SignedOperation.sign(
+                networkId,
+                new Operation.Refund(payment.spend(), 20),
+                RefundIds.computeAlias(networkId, NONCE),
+                merchant));
+
+        assertThat(aliased.outcome()).isEqualTo(Outcome.REFUND_ID_REUSED);
     }
 
     private SignedOperation signTransfer(long amount) {

@@ -194,6 +194,9 @@ class RecoveryTest {
     }
 
     private void assertReceiptsHold() {
+        // While a batch is closed but not sealed, a receipt is beyond the batch that the audit awaits.
+        ledger.awaitConfirmed(
+                receipts.values().stream().mapToLong(Decision::height).max().orElse(0));
         ExportAudit audit = new ExportAudit(ledger);
         receipts.forEach((spend, decision) -> {
             assertThat(ledger.getSpendStatus(spend).certificate()).isEqualTo(decision);

@@ -79,6 +79,7 @@ public final class BatchParticipant {
             }
             partition.execute(new Command.ScheduleRules(version, height));
         }
+        partition.maybeStartVersion4();
         partition.respondWhenCommitted(responder, Empty.INSTANCE);
     }
 

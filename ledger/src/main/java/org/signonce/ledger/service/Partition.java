@@ -207,6 +207,13 @@ public final class Partition {
         return result.decisions();
     }
 
+    /** Starts rules version 4 in the open batch, or with version 3 if that is still ahead. */
+    void maybeStartVersion4() {
+        if (state.getRules().getFirstHeight(3) != 0 && state.getRules().getFirstHeight(4) == 0) {
+            execute(new Command.ScheduleRules(4, state.getClosedHeight() + 1));
+        }
+    }
+
     /** Sends {@code response}, which was computed from the current state, once that state is committed. */
     <R> void respondWhenCommitted(Responder<R> responder, R response) {
         log.awaitCommitted(() -> responder.respond(response));
@@ -275,6 +282,7 @@ public final class Partition {
                                 getView().getArchive().getSealedHeight(),
                                 head.getPosition(),
                                 log.getTail().endPosition());
+                        maybeStartVersion4();
                         isServing = true;
                         onRecovered.run();
                     });

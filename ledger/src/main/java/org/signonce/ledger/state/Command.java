@@ -56,6 +56,7 @@ public sealed interface Command extends Encodable {
             case SealBatch.TAG -> new SealBatch(SealedBatch.readSummaries(reader));
             case ScheduleRules.VERSION_2_TAG -> new ScheduleRules(2, reader.readVarint());
             case ScheduleRules.VERSION_3_TAG -> new ScheduleRules(3, reader.readVarint());
+            case ScheduleRules.VERSION_4_TAG -> new ScheduleRules(4, reader.readVarint());
             case RegisterGenesisAcquirer.TAG ->
                 new RegisterGenesisAcquirer(
                         new Operation.RegisterAcquirer(PublicKey.readFrom(reader), PublicKey.readFrom(reader)));
@@ -301,14 +302,16 @@ public sealed interface Command extends Encodable {
     record ScheduleRules(int version, long height) implements Control {
         private static final int VERSION_2_TAG = 11;
         private static final int VERSION_3_TAG = 16;
+        private static final int VERSION_4_TAG = 33;
 
         public ScheduleRules {
-            Arguments.requireInRange("version", version, 2, 3);
+            Arguments.requireInRange("version", version, 2, 4);
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(version == 2 ? VERSION_2_TAG : VERSION_3_TAG).writeVarint(height);
+            writer.writeByte(version == 2 ? VERSION_2_TAG : version == 3 ? VERSION_3_TAG : VERSION_4_TAG)
+                    .writeVarint(height);
         }
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.NetworkParameters;
@@ -14,7 +13,6 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 
 /**
@@ -30,8 +28,10 @@ public final class FinalRefusals {
     private final NetworkParameters parameters;
     private final HistoryIndex index;
     private final Notes notes;
+    private final Reversals reversals;
 
-    FinalRefusals(NetworkParameters parameters, PartitionData data) {
+    FinalRefusals(NetworkParameters parameters, PartitionData data, Reversals reversals) {
+        this.reversals = reversals;
         this.parameters = parameters;
         index = data.historyIndex();
         notes = new Notes(parameters.networkId(), data);
@@ -57,11 +57,13 @@ public final class FinalRefusals {
         Map<Hash, Command.Refusal> refusalsByKey = new LinkedHashMap<>();
         for (int position = 0; position < operations.size(); position++) {
             Decision decision = decisions.get(position);
-            Hash key = decision.outcome().isRefusal() && !decision.equals(NEEDS_HOLD)
-                    ? findRefusalKey(operations.get(position), decision.outcome())
-                    : null;
-            if (key != null && !isDecided(key)) {
-                refusalsByKey.putIfAbsent(key, new Command.Refusal(key, decision.outcome()));
+            if (!decision.outcome().isRefusal() || decision.equals(NEEDS_HOLD)) {
+                continue;
+            }
+            for (Hash key : listRefusalKeys(operations.get(position), decision.outcome())) {
+                if (!isDecided(key)) {
+                    refusalsByKey.putIfAbsent(key, new Command.Refusal(key, decision.outcome()));
+                }
             }
         }
         return List.copyOf(refusalsByKey.values());
@@ -73,20 +75,15 @@ public final class FinalRefusals {
                         index.put(HistoryIndex.Kind.OPERATION, refusal.key(), new Decision(refusal.outcome(), height)));
     }
 
-    /** Like a refund itself, its refusal does not depend on the signer. */
-    static Hash computeRefundKey(NetworkId networkId, Operation.Refund refund, long nonce) {
-        return Command.HoldFunds.forRefund(networkId, refund, nonce).holdId();
-    }
-
-    private @Nullable Hash findRefusalKey(SignedOperation signed, Outcome outcome) {
+    private List<Hash> listRefusalKeys(SignedOperation signed, Outcome outcome) {
         return switch (signed.operation()) {
             // A bond that pays a claim raises the limit.
             case Operation.Refund refund ->
                 outcome == Outcome.INSUFFICIENT_FUNDS || outcome == Outcome.LIMIT_EXCEEDED
-                        ? computeRefundKey(parameters.networkId(), refund, signed.nonce())
-                        : null;
+                        ? reversals.listRefusalKeys(refund, signed.nonce())
+                        : List.of();
             case Operation.RegisterReversalKey _, Operation.RevokeReversalKey _, Operation.RotateReversalKey _ ->
-                signed.id();
+                List.of(signed.id());
             case Operation.Issue _,
                     Operation.ReleaseBond _,
                     Operation.RegisterAcquirer _,
@@ -95,11 +92,12 @@ public final class FinalRefusals {
                     Operation.RetireCommittee _,
                     Operation.SetMinBond _,
                     Operation.SetMinQuorumOverlap _ ->
-                signed.signer().equals(parameters.issuerKey()) ? signed.id() : null;
+                signed.signer().equals(parameters.issuerKey()) ? List.of(signed.id()) : List.of();
             // OperationRunner stores the refusal of a debit.
-            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _, Operation.MoveReturns _ -> null;
+            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _, Operation.MoveReturns _ ->
+                List.of();
             // Their senders repeat these until the lock or the reversal key has reached this partition.
-            case Operation.Reclaim _, Operation.CollectReturns _, Operation.Reverse _, Operation.AddNote _ -> null;
+            case Operation.Reclaim _, Operation.CollectReturns _, Operation.Reverse _, Operation.AddNote _ -> List.of();
         };
     }
 

@@ -89,6 +89,10 @@ final class OpenBatch {
         return rules.isVersion2(height);
     }
 
+    boolean isVersion4() {
+        return rules.isVersion4(height);
+    }
+
     boolean isVersion3() {
         return rules.isVersion3(height);
     }

@@ -112,10 +112,8 @@ final class OperationRunner {
 
     /** See {@link Reversals#refund}. */
     Decision runRefund(SignedOperation signed, Operation.Refund refund, long holdReleaseHeight) {
-        Decision refusal = historyIndex.find(
-                HistoryIndex.Kind.OPERATION,
-                FinalRefusals.computeRefundKey(parameters.networkId(), refund, signed.nonce()),
-                Decision::readFrom);
+        Decision refusal = historyIndex.findFirst(
+                HistoryIndex.Kind.OPERATION, reversals.listRefusalKeys(refund, signed.nonce()), Decision::readFrom);
         if (refusal != null && reversals.isCurrentKey(signed.signer(), refund.spend())) {
             return refusal;
         }

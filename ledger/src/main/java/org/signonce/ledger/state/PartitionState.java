@@ -68,7 +68,7 @@ public final class PartitionState {
         settlement = new Settlement(parameters.networkId(), data, history::readCommand);
         reversals = new Reversals(parameters.networkId(), data);
         releases = new Releases(data);
-        refusals = new FinalRefusals(parameters, data);
+        refusals = new FinalRefusals(parameters, data, reversals);
         policy = new PolicyPublisher(data);
         migration = new RulesMigration(parameters.networkId(), data, history);
         operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
@@ -244,6 +244,7 @@ public final class PartitionState {
         settlement.save(writer);
         operationRunner.save(writer);
         getClosedBatch().save(writer);
+        writer.write(new Command.ScheduleRules(4, data.rules().getFirstHeight(4)));
     }
 
     /**
@@ -256,6 +257,10 @@ public final class PartitionState {
         settlement.restore(reader);
         operationRunner.restore(reader);
         closedBatch = ClosedBatch.restore(reader, history);
+        // A snapshot of an earlier release ends here. The head keeps its version, which a mirror of 0.3.0 checks.
+        if (reader.getRemaining() > 0) {
+            data.rules().scheduleVersion((Command.ScheduleRules) Command.CODEC.read(reader));
+        }
     }
 
     private void applyControl(Command.Control command, long logPosition) {

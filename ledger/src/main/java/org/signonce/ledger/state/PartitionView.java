@@ -120,7 +120,9 @@ public final class PartitionView {
         RegistryReplica registry = data.registry();
         Command.SetWindows windows = data.rules().findWindows();
         return new NetworkPolicy(
-                data.batch().isVersion3() ? 3 : data.batch().isVersion2() ? 2 : 1,
+                data.batch().isVersion4()
+                        ? 4
+                        : data.batch().isVersion3() ? 3 : data.batch().isVersion2() ? 2 : 1,
                 data.rules().getFirstHeight(2),
                 registry.getPolicy().minQuorumOverlap(),
                 registry.getPolicy().minBond(),

@@ -74,9 +74,13 @@ final class Prefetcher {
         }
         if (signed.operation() instanceof Operation.Refund refund) {
             prefetchDecisions(refund.spend());
-            index.prefetch(
-                    HistoryIndex.Kind.OPERATION, FinalRefusals.computeRefundKey(networkId, refund, signed.nonce()));
-            index.prefetch(HistoryIndex.Kind.REFUND, reversals.computeRefundKey(refund.spend(), signed.nonce()));
+            DataNotLoaded.forEach(
+                    reversals.listRefusalKeys(refund, signed.nonce()),
+                    key -> index.prefetch(HistoryIndex.Kind.OPERATION, key));
+            DataNotLoaded.forEach(
+                    reversals.listRefundNonces(signed.nonce()),
+                    nonce -> index.prefetch(
+                            HistoryIndex.Kind.REFUND, reversals.computeRefundKey(refund.spend(), nonce)));
         }
     }
 

@@ -11,6 +11,7 @@ import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.RefundIds;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -142,8 +143,10 @@ final class Reversals {
         if (certificate == null || paidAmount == 0) {
             return Outcome.NOT_SETTLED;
         }
-        Hash refundKey = computeRefundKey(spend, signed.nonce());
-        Long earlierAmount = historyIndex.find(HistoryIndex.Kind.REFUND, refundKey, ByteReader::readVarint);
+        List<Hash> refundKeys = listRefundNonces(signed.nonce()).stream()
+                .map(nonce -> computeRefundKey(spend, nonce))
+                .toList();
+        Long earlierAmount = historyIndex.findFirst(HistoryIndex.Kind.REFUND, refundKeys, ByteReader::readVarint);
         if (earlierAmount != null) {
             return earlierAmount == refund.amount() ? Outcome.APPLIED : Outcome.REFUND_ID_REUSED;
         }
@@ -154,7 +157,8 @@ final class Reversals {
         if (batch.isVersion2() && releaseHeight < batch.getHeight()) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
-        historyIndex.put(HistoryIndex.Kind.REFUND, refundKey, writer -> writer.writeVarint(refund.amount()));
+        refundKeys.forEach(refundKey ->
+                historyIndex.put(HistoryIndex.Kind.REFUND, refundKey, writer -> writer.writeVarint(refund.amount())));
         batch.addEntry(Entries.encodeRefund(signed.id(), refund.amount(), spend));
         if (canAdvance(spend, certificate, annotation)) {
             annotation.orderedRefundAmount += refund.amount();
@@ -203,6 +207,19 @@ final class Reversals {
     /** Returns the last batch of the reversal window of {@code spend}, 0 if it has none, or the open batch while it is extended. */
     long getWindowEndHeight(Spend spend, Decision certificate) {
         return spend.isMerchantPayment() ? getWindowEndHeight(spend.payee().key(), certificate) : 0;
+    }
+
+    /** Returns the nonces under which a refund with {@code nonce} is looked up and stored. */
+    List<Long> listRefundNonces(long nonce) {
+        return batch.isVersion4() ? List.of(nonce, RefundIds.computeAlias(networkId, nonce)) : List.of(nonce);
+    }
+
+    /** Returns the keys of the refusal of {@code refund}. Like the refund itself, it does not depend on the signer. */
+    List<Hash> listRefusalKeys(Operation.Refund refund, long signedNonce) {
+        return listRefundNonces(signedNonce).stream()
+                .map(nonce ->
+                        Command.HoldFunds.forRefund(networkId, refund, nonce).holdId())
+                .toList();
     }
 
     Hash computeRefundKey(Spend spend, long nonce) {

@@ -22,14 +22,15 @@ public final class Rules {
 
     private long version2Height;
     private long version3Height;
+    private long version4Height;
 
     Rules(long batchIntervalMillis) {
         this.batchIntervalMillis = batchIntervalMillis;
     }
 
-    /** Returns the first batch under {@code version}, which is 2 or 3, or 0 while none is scheduled. */
+    /** Returns the first batch under {@code version}, which is 2 to 4, or 0 while none is scheduled. */
     public long getFirstHeight(int version) {
-        return version == 2 ? version2Height : version3Height;
+        return version == 2 ? version2Height : version == 3 ? version3Height : version4Height;
     }
 
     /** Returns the newest logged windows, or null if there are none. */
@@ -45,11 +46,18 @@ public final class Rules {
         return version3Height != 0 && height >= version3Height;
     }
 
+    /** Version 4 changes no message between partitions, so each starts it at a height of its own. */
+    boolean isVersion4(long height) {
+        return isVersion3(height) && version4Height != 0 && height >= version4Height;
+    }
+
     void scheduleVersion(Command.ScheduleRules schedule) {
         if (schedule.version() == 2) {
             version2Height = schedule.height();
-        } else {
+        } else if (schedule.version() == 3) {
             version3Height = schedule.height();
+        } else {
+            version4Height = schedule.height();
         }
     }
 

@@ -81,6 +81,17 @@ public final class HistoryIndex {
         return find(kind, key.word0(), key::equals, valueReader);
     }
 
+    /** Returns the value of the first of {@code keys} that has one. */
+    public <T> @Nullable T findFirst(Kind kind, List<Hash> keys, Function<ByteReader, T> valueReader) {
+        for (Hash key : keys) {
+            T value = find(kind, key, valueReader);
+            if (value != null) {
+                return value;
+            }
+        }
+        return null;
+    }
+
     /** Finds a value by the first 128 bits of its key. */
     public <T> @Nullable T findByPrefix(Kind kind, long word0, long word1, Function<ByteReader, T> valueReader) {
         return find(kind, word0, key -> key.word0() == word0 && key.word1() == word1, valueReader);
