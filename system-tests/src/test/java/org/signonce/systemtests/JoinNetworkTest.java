@@ -19,6 +19,8 @@ import org.signonce.cluster.Deployment;
 import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -27,6 +29,7 @@ import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedPage;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -64,6 +67,9 @@ class JoinNetworkTest {
                 connectToSpendFeed(Deployment.load(operatorDirectory).getOrganization("acme"));
         assertThat(readsSpendFeed.call()).isFalse();
         CLUSTER.runCommand("operator", "register", publicFile).requireSuccess();
+        assertThat(fetchLedgerAnnouncements())
+                .map(OperatorAnnouncement::getOrganization)
+                .contains("acme");
         waitUntil("the ledger recognizes the operator's certificate", readsSpendFeed);
         acme.runCommand("certificate", "reset-ca", "--discard-current-ca").requireSuccess();
         CLUSTER.runCommand("operator", "announce", operatorDirectory.resolve("announcement.txt"))
@@ -119,6 +125,19 @@ class JoinNetworkTest {
                             .outcome())
                     .isEqualTo(Outcome.ALREADY_REGISTERED);
         }
+    }
+
+    private static List<OperatorAnnouncement> fetchLedgerAnnouncements() {
+        ProductionEnvironment client = CLUSTER.closeAfterTest(
+                ProductionEnvironment.builder("client", CLUSTER.getNetwork()).build());
+        return client.<CallResult<List<OperatorAnnouncement>>>await(callback -> client.getNetwork()
+                        .call(
+                                CLUSTER.getNetwork().listLedgerNodes().getFirst(),
+                                AccessMethods.GET_ANNOUNCEMENTS,
+                                Hash.ZERO,
+                                ClusterExtension.TIMEOUT,
+                                callback))
+                .getOrThrow();
     }
 
     /** The nodes then hold announcements that the ledger lacks. */

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.client.Terminal;
@@ -19,7 +20,9 @@ import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.admin.AdminSession;
 import org.signonce.cluster.admin.KeyBackup;
+import org.signonce.cluster.admin.OperatorAnnouncer;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.cluster.node.CertificateService;
 import org.signonce.protocol.access.AccessMethods;
@@ -58,6 +61,7 @@ class OperatorLifeCycleTest {
                 .isEqualTo(1);
         PaymentLoad load = CLUSTER.closeAfterTest(new PaymentLoad(wallets, terminal));
 
+        assertIgnoresTheAnnouncementOfOneNode();
         renewCertificates();
         JoinedOperator outdated = restoreBackup();
         replaceAuthority();
@@ -85,6 +89,7 @@ class OperatorLifeCycleTest {
                 .requireSuccess();
         JoinNetworkTest.payUntilAccepted(wallet, terminal);
 
+        assertResumedReplacementKeepsRevocations();
         resetLostAuthority();
         JoinNetworkTest.payUntilAccepted(wallet, terminal);
     }
@@ -116,6 +121,39 @@ class OperatorLifeCycleTest {
         CLUSTER.runCommand("committee", "register", 1, "--operators=operator-0,operator-1,acme", "--threshold=2")
                 .requireSuccess();
         CLUSTER.runCommand("committee", "retire", 0).requireSuccess();
+    }
+
+    /** A stolen node has the voting key, and can answer with any announcement. */
+    private void assertIgnoresTheAnnouncementOfOneNode() throws IOException {
+        Deployment deployment = Deployment.load(acme.directory());
+        var forged = OperatorAnnouncement.sign(
+                CLUSTER.getNetwork().parameters().networkId(),
+                100,
+                Json.read(acme.getPublicFile(), OperatorRecord.class),
+                List.of("acme-99"),
+                deployment.getOrganization("acme").readSigningKey());
+        callNode(
+                        deployment.readAdminIdentity("acme"),
+                        deployment.getNode("acme-3").toEndpoint(),
+                        AccessMethods.PUT_ANNOUNCEMENT,
+                        forged)
+                .getOrThrow();
+
+        assertThat(fetchRevokedNames()).isEmpty();
+    }
+
+    private void assertResumedReplacementKeepsRevocations() throws IOException {
+        Deployment.load(acme.directory()).getOrganization("acme").readOrGenerateNextAuthority("acme");
+
+        acme.runCommand("certificate", "replace-ca").requireSuccess();
+
+        assertThat(fetchRevokedNames()).contains("acme-1");
+    }
+
+    private Set<String> fetchRevokedNames() throws IOException {
+        try (var session = new AdminSession(Deployment.load(acme.directory()), "acme", TAP_TIMEOUT, _ -> {})) {
+            return new OperatorAnnouncer(session).getRevokedNames();
+        }
     }
 
     private void renewCertificates() throws Exception {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
 import org.signonce.cli.common.CommandException;
@@ -15,6 +16,7 @@ import org.signonce.cluster.HostList;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Topology;
+import org.signonce.cluster.admin.OperatorFile;
 import org.signonce.cluster.deploy.OperatorGenerator;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.Operation;
@@ -92,14 +94,20 @@ public final class OperatorCommand {
             @Mixin RegistryOptions options,
             @Parameters(paramLabel = "FILE", description = "The operator's operator.json.") Path file)
             throws IOException {
-        OperatorRecord operator = Json.read(file, OperatorRecord.class);
+        OperatorFile content = Json.read(file, OperatorFile.class);
+        OperatorRecord operator = content.toRecord();
         try (RegistryClient registry = options.connect()) {
             requireValid(registry, operator);
+            Optional<OperatorAnnouncement> announcement =
+                    Optional.ofNullable(content.announcement()).map(hex -> parseAnnouncement(registry, file, hex));
             options.runOnce(null, List.of("operator register", operator), retry -> {
                 long height = registry.applyOperation(
                         registry.signOperation(
                                 new Operation.RegisterOperator(operator), retry.getNonce(), options.readIssuerKey()),
                         RegistryClient::describeRefusal);
+                if (announcement.isPresent()) {
+                    registry.getAccessClient().putAnnouncement(announcement.get(), options.readIssuerKey());
+                }
                 options.output.printResult(Map.of("height", height), "Registered operator " + operator.organization());
             });
         }
@@ -113,16 +121,8 @@ public final class OperatorCommand {
             @Parameters(paramLabel = "FILE", description = "The operator's announcement.txt.") Path file)
             throws IOException {
         try (RegistryClient registry = options.connect()) {
-            OperatorAnnouncement announcement;
-            try {
-                announcement = OperatorAnnouncement.CODEC.decode(
-                        registry.getNetwork().parameters().networkId(),
-                        HexFormat.of().parseHex(AtomicFiles.readPublic(file).strip()));
-            } catch (DecodeException | IllegalArgumentException exception) {
-                throw new IllegalArgumentException(
-                        "%s is not the output of 'certificate reset-ca': %s".formatted(file, exception.getMessage()),
-                        exception);
-            }
+            OperatorAnnouncement announcement = parseAnnouncement(
+                    registry, file, AtomicFiles.readPublic(file).strip());
             registry.getAccessClient().putAnnouncement(announcement, options.readIssuerKey());
             options.output.printResult(
                     Map.of("operator", announcement.operator(), "serial", announcement.serial()),
@@ -186,6 +186,19 @@ public final class OperatorCommand {
     private static void requireName(String name) {
         if (!name.matches("[a-z][a-z0-9-]{0,47}")) {
             throw new IllegalArgumentException("NAME must match [a-z][a-z0-9-]{0,47}, got '%s'".formatted(name));
+        }
+    }
+
+    private static OperatorAnnouncement parseAnnouncement(RegistryClient registry, Path file, String hex) {
+        try {
+            return OperatorAnnouncement.CODEC.decode(
+                    registry.getNetwork().parameters().networkId(),
+                    HexFormat.of().parseHex(hex));
+        } catch (DecodeException | IllegalArgumentException exception) {
+            throw new IllegalArgumentException(
+                    "%s has no valid announcement from a 'certificate' command: %s"
+                            .formatted(file, exception.getMessage()),
+                    exception);
         }
     }
 }

@@ -96,7 +96,8 @@ public final class CertificateAdmin {
     public void replaceAuthority(Duration lifetime) throws IOException, InterruptedException {
         OperatorAnnouncer operator = requireOperator();
         operator.requireCurrentDirectory();
-        if (keys.findNextAuthority().isEmpty()) {
+        boolean isResumed = keys.findNextAuthority().isPresent();
+        if (!isResumed) {
             requireReachableNodes();
         }
         CertificateAuthority next = keys.readOrGenerateNextAuthority(session.organization);
@@ -118,7 +119,10 @@ public final class CertificateAdmin {
         session.reportProgress("Step 3 of 3: withdrawing the old CA");
         keys.promoteNextAuthority();
         deployment.updateNetworkFiles(session.organization);
-        operator.clearRevocations();
+        // A node that was revoked since an interrupted run may hold a certificate of the new CA.
+        if (!isResumed) {
+            operator.clearRevocations();
+        }
         operator.publishAnnouncement();
     }
 

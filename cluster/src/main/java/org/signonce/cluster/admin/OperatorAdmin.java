@@ -1,5 +1,6 @@
 package org.signonce.cluster.admin;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.signonce.guarantor.control.admin.OperatorStatus;
 import org.signonce.guarantor.control.admin.OperatorStatus.Shard;
 import org.signonce.guarantor.control.admin.OperatorStatus.ShardState;
 import org.signonce.guarantor.control.admin.ShardRequest;
+import org.signonce.guarantor.control.ratis.VoterPolicy;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
@@ -148,7 +150,18 @@ public final class OperatorAdmin implements AutoCloseable {
     }
 
     /** Adds a node to the shard map, or ends its draining. */
-    public void addNode(NodeSpec node) throws InterruptedException {
+    public void addNode(NodeSpec node) throws IOException, InterruptedException {
+        // The first node learns from the announcement whether its disk is from before the operator grew.
+        if (describeOperator().voters().size() < VoterPolicy.VOTER_COUNT) {
+            // A new session sees the nodes that this command has added.
+            try (var current = new AdminSession(
+                    Deployment.load(session.deployment.directory()),
+                    session.organization,
+                    session.timeout,
+                    session::reportProgress)) {
+                new OperatorAnnouncer(current).publishAnnouncement();
+            }
+        }
         updateNode(new NodeRequest(
                 NodeRequest.Action.ADD, node.name(), node.toEndpoint().toAddress()));
     }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.deploy.OperatorGenerator;
@@ -27,6 +27,7 @@ import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.access.Serials;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallFailedException;
@@ -39,31 +40,46 @@ public final class OperatorAnnouncer {
     /** A node polls the ledger every 2 s, and at least every second poll reaches a primary. */
     private static final Duration PROPAGATION_DELAY = Duration.ofSeconds(5);
 
-    private static final long RESET_SERIAL_STEP = 1_000_000;
-
     private final AdminSession session;
     private final SigningKey votingKey;
     private final Set<String> revokedNames = new TreeSet<>();
     private long serial;
     private @Nullable OperatorRecord announced;
 
-    /** Continues from the newest announcement that the ledger or the operator's nodes have. */
+    /**
+     * Continues from the ledger's announcement, or from a newer one on which the operator's nodes agree. Every node has the
+     * voting key, so the answer of one alone may be a forgery.
+     */
     public OperatorAnnouncer(AdminSession session) {
         this.session = session;
         votingKey = session.keys.readSigningKey();
-        List<Endpoint> sources = Stream.concat(session.directory.listLedgerNodes().stream(), listOwnNodes().stream())
+        List<Optional<OperatorAnnouncement>> ledgerAnswers = listAnswers(session.directory.listLedgerNodes());
+        adoptNewest(ledgerAnswers);
+        List<Optional<OperatorAnnouncement>> nodeAnswers = listAnswers(listOwnNodes());
+        int requiredCount = Math.min(2, listOwnNodes().size());
+        List<Optional<OperatorAnnouncement>> agreedAnswers = nodeAnswers.stream()
+                .filter(answer -> Collections.frequency(nodeAnswers, answer) >= requiredCount)
                 .toList();
-        Collection<CallResult<Optional<OperatorAnnouncement>>> results =
-                fetchAnnouncements(sources).values();
-        if (results.stream().noneMatch(CallResult.Success.class::isInstance)) {
+        if (ledgerAnswers.isEmpty() && agreedAnswers.isEmpty()) {
             throw new CallFailedException(
                     ErrorCode.UNAVAILABLE,
-                    "neither the ledger nor a node of %s answers; check the network, and that they are upgraded"
-                            .formatted(session.organization));
+                    "neither the ledger nor %d agreeing nodes of %s answer; check the network, and that they are upgraded"
+                            .formatted(requiredCount, session.organization));
         }
-        results.stream()
+        adoptNewest(agreedAnswers);
+    }
+
+    private List<Optional<OperatorAnnouncement>> listAnswers(List<Endpoint> nodes) {
+        return fetchAnnouncements(nodes).values().stream()
                 .filter(CallResult.Success.class::isInstance)
-                .flatMap(result -> result.getOrThrow().stream())
+                .map(CallResult::getOrThrow)
+                .toList();
+    }
+
+    private void adoptNewest(List<Optional<OperatorAnnouncement>> answers) {
+        answers.stream()
+                .flatMap(Optional::stream)
+                .filter(announcement -> announcement.serial() > serial)
                 .max(Comparator.comparingLong(OperatorAnnouncement::serial))
                 .ifPresent(newest -> {
                     serial = newest.serial();
@@ -88,7 +104,7 @@ public final class OperatorAnnouncer {
                 session.deployment.nodes().stream().map(NodeSpec::name).toList());
     }
 
-    /** Returns once every ledger primary has stored a new announcement, and every reachable node and gateway uses it. */
+    /** Returns once every ledger node has stored a new announcement, and every reachable node and gateway uses it. */
     public OperatorAnnouncement publishAnnouncement() throws InterruptedException {
         requireCurrentDirectory();
         OperatorAnnouncement announcement = signAnnouncement();
@@ -100,13 +116,14 @@ public final class OperatorAnnouncer {
         Path publicFile = session.deployment.directory().resolve(OperatorGenerator.PUBLIC_FILE);
         // The issuer may keep another operator's file in this directory.
         if (Files.exists(publicFile)
-                && Json.read(publicFile, OperatorRecord.class).key().equals(votingKey.getPublicKey())) {
-            Json.write(publicFile, announcement.operator());
+                && Json.read(publicFile, OperatorFile.class).key().equals(votingKey.getPublicKey())) {
             if (isUnregistered()) {
+                Json.write(publicFile, OperatorFile.of(announcement));
                 session.reportProgress("%s is not registered yet; send the updated %s to the issuer"
                         .formatted(session.organization, publicFile));
                 return announcement;
             }
+            Json.write(publicFile, announcement.operator());
         }
         session.repeatUntilDone("the ledger to store the announcement", () -> submitToLedger(announcement));
         long storedNanos = System.nanoTime();
@@ -116,8 +133,12 @@ public final class OperatorAnnouncer {
 
     /** The operator's nodes do not answer a new CA, and may hold announcements that the ledger never stored. */
     OperatorAnnouncement signResetAnnouncement() {
-        serial += RESET_SERIAL_STEP;
+        serial = computeNextSerial() + Serials.MAX_STEP / 2;
         return signAnnouncement();
+    }
+
+    private long computeNextSerial() {
+        return Serials.computeNextSerial(serial, session.environment.getWallMillis());
     }
 
     private OperatorAnnouncement signAnnouncement() {
@@ -127,8 +148,9 @@ public final class OperatorAnnouncer {
                 .toList();
         var operator = new OperatorRecord(
                 votingKey.getPublicKey(), session.organization, session.keys.readCaCertificates(), addresses);
+        serial = computeNextSerial();
         return OperatorAnnouncement.sign(
-                session.directory.parameters().networkId(), ++serial, operator, List.copyOf(revokedNames), votingKey);
+                session.directory.parameters().networkId(), serial, operator, List.copyOf(revokedNames), votingKey);
     }
 
     /** Also requires that the network trusts the CA that issues this directory's certificates. */

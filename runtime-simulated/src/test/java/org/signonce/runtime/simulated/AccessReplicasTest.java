@@ -1,10 +1,14 @@
 package org.signonce.runtime.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.Committee;
@@ -15,6 +19,7 @@ import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -30,6 +35,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.DiskFile;
 
 /** The access policy and the announcements of a ledger pair and a guarantor, across old and new disks. */
 class AccessReplicasTest {
@@ -42,6 +48,9 @@ class AccessReplicasTest {
     private final SimulatedMachine primary = simulation.addMachine(new Endpoint("ledger", "primary", 1));
     private final SimulatedMachine mirror = simulation.addMachine(new Endpoint("ledger", "mirror", 1));
     private final SimulatedMachine guarantor = simulation.addMachine(new Endpoint("acme", "guarantor", 1));
+    private final List<SimulatedMachine> peers = Stream.of("peer-1", "peer-2", "peer-3")
+            .map(host -> simulation.addMachine(new Endpoint("acme", host, 1)))
+            .toList();
     private final OperatorRecord operator = new OperatorRecord(issuer, "acme", "CA", List.of("guarantor:1"));
     private final Environment client = simulation.addClientMachine("client").boot();
     private final NetworkDirectory directory = new NetworkDirectory(
@@ -55,7 +64,10 @@ class AccessReplicasTest {
                     NetworkParameters.DEFAULT_ACCEPT_MARGIN_MILLIS,
                     NetworkParameters.DEFAULT_LOCK_LIFETIME_MILLIS),
             List.of(),
-            List.of(),
+            List.of(new NetworkDirectory.Operator(
+                    "acme",
+                    issuer,
+                    peers.stream().map(SimulatedMachine::getEndpoint).toList())),
             List.of(new Committee(0, List.of(issuer), 1)),
             List.of(new NetworkDirectory.LedgerPartition(primary.getEndpoint(), mirror.getEndpoint())),
             List.of(),
@@ -117,6 +129,53 @@ class AccessReplicasTest {
         assertThat(readAnonymously(primary)).isEqualTo("served");
     }
 
+    @Test
+    void refusesASerialThatLeavesNoRoomForALaterAnnouncement() {
+        var announcement = OperatorAnnouncement.sign(networkId, Long.MAX_VALUE, operator, List.of(), issuerKey);
+
+        assertThat(describeResult(callAsIssuer(primary, AccessMethods.PUT_ANNOUNCEMENT, announcement)))
+                .isEqualTo("INVALID_ARGUMENT");
+    }
+
+    @Test
+    void copiesADamagedPolicyFromThePeer() throws IOException {
+        var policy = new AccessPolicy(2, true, List.of(issuer), List.of());
+        callAsIssuer(primary, AccessMethods.SET_ACCESS_POLICY, policy).getOrThrow();
+        callAsIssuer(mirror, AccessMethods.SET_ACCESS_POLICY, policy).getOrThrow();
+        SimulatedDisk disk = primary.getDisk().copyDurable();
+        try (DiskFile file = disk.open("access-policy.snapshot")) {
+            file.write(20, ByteBuffer.wrap(new byte[] {1, 2, 3, 4}));
+        }
+
+        startNode(reboot(primary, disk));
+        simulation.runFor(TIMEOUT);
+
+        assertThat(callAsIssuer(primary, AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE)
+                        .getOrThrow())
+                .isEqualTo(policy);
+    }
+
+    @Test
+    void guarantorWithANewDiskLearnsRevocationsDuringALedgerOutage() {
+        var announcement = OperatorAnnouncement.sign(networkId, 1, operator, List.of("acme-4"), issuerKey);
+        peers.forEach(peer -> startNode(peer.boot()));
+        callAsIssuer(primary, AccessMethods.PUT_ANNOUNCEMENT, announcement).getOrThrow();
+        simulation.runFor(TIMEOUT);
+        primary.losePower();
+        mirror.losePower();
+
+        startWithNewDisk(guarantor);
+
+        assertThat(callAsIssuer(peers.getFirst(), AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO)
+                        .getOrThrow())
+                .containsExactly(announcement);
+        List<OperatorAnnouncement> learned = callAsIssuer(guarantor, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO)
+                .getOrThrow();
+        expectFailure(
+                "a guarantor learns revocations and new CAs only from the ledger",
+                () -> assertThat(learned).containsExactly(announcement));
+    }
+
     private void startWithNewDisk(SimulatedMachine machine) {
         SimulatedEnvironment environment = reboot(machine, new SimulatedDisk());
         AccessPolicyReplica.initialize(environment.getStorage(), directory, false);
@@ -132,12 +191,7 @@ class AccessReplicasTest {
 
     private void startNode(SimulatedEnvironment environment) {
         Endpoint self = environment.getMachine().getEndpoint();
-        var facts = new LedgerFacts() {
-            @Override
-            public List<OperatorRecord> listJoinedOperators() {
-                return List.of(operator);
-            }
-        };
+        LedgerFacts facts = LedgerFacts.NONE;
         AccessReplicas replicas = AccessReplicas.start(environment, directory, self, facts);
         environment
                 .getNetwork()

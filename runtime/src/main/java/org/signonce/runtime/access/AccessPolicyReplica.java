@@ -44,9 +44,9 @@ public final class AccessPolicyReplica implements AccessState {
         this.directory = directory;
         this.isLedgerNode = directory.listLedgerNodes().contains(self);
         this.synchronization = new PeerSynchronization(environment, directory.findLedgerPeer(self));
-        this.policy = environment
-                .getStorage()
-                .readSnapshot(SNAPSHOT_NAME)
+        this.policy = synchronization
+                .readSnapshot(
+                        SNAPSHOT_NAME, createPolicy(directory, JOINING_SERIAL).encode())
                 .map(bytes -> AccessPolicy.CODEC.decode(directory.parameters().networkId(), bytes))
                 .orElseGet(() -> createPolicy(directory, UPGRADED_SERIAL));
     }

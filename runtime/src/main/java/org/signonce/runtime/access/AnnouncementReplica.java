@@ -47,7 +47,8 @@ public final class AnnouncementReplica {
     /** Loads the stored announcements. The caller makes the table poll. */
     public void start() {
         Storage storage = environment.getStorage();
-        storage.readSnapshot(SNAPSHOT_NAME)
+        synchronization
+                .readSnapshot(SNAPSHOT_NAME, OperatorAnnouncement.LIST_CODEC.encode(List.of()))
                 .ifPresent(bytes -> table.mergeAnnouncements(OperatorAnnouncement.LIST_CODEC.decode(
                         directory.parameters().networkId(), bytes)));
         table.addListener(announcement -> {
@@ -117,6 +118,12 @@ public final class AnnouncementReplica {
             return new CallResult.Failure<>(
                     ErrorCode.NOT_FOUND,
                     "operator %s is not registered with this key".formatted(next.getOrganization()));
+        }
+        long maxSerial = Serials.computeMaxSerial(table.getSerial(next.getOrganization()));
+        if (next.serial() > maxSerial) {
+            return new CallResult.Failure<>(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "serial must be at most %d, got %d".formatted(maxSerial, next.serial()));
         }
         try {
             OperatorAnnouncement newest = table.mergeAnnouncement(next);

@@ -67,6 +67,12 @@ public final class AnnouncementTable {
         return List.copyOf(announcementsByOrganization.values());
     }
 
+    /** Returns 0 if {@code organization} has no announcement. */
+    long getSerial(String organization) {
+        OperatorAnnouncement current = announcementsByOrganization.get(organization);
+        return current == null ? 0 : current.serial();
+    }
+
     Hash getDigest() {
         return digest;
     }

@@ -1,19 +1,26 @@
 package org.signonce.runtime.access;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
+import org.signonce.runtime.storage.CorruptDataException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Merges the copy of the other node of a ledger pair. A confirmed change is on both disks and at most one of them is old
  * or new, so the node has every confirmed change after the first merge.
  */
 final class PeerSynchronization {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerSynchronization.class);
+
     static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Environment environment;
@@ -34,6 +41,21 @@ final class PeerSynchronization {
                 isDone |= hasAnswered;
                 environment.schedule(POLL_INTERVAL, () -> start(fetcher));
             });
+        }
+    }
+
+    /** Reads the stored copy. If it is damaged and a peer has another, it is replaced by {@code initialContent}. */
+    Optional<byte[]> readSnapshot(String name, byte[] initialContent) {
+        try {
+            return environment.getStorage().readSnapshot(name);
+        } catch (CorruptDataException exception) {
+            if (peer == null) {
+                throw exception;
+            }
+            LOG.error("snapshot {} is damaged, and is copied from {}", name, peer, exception);
+            StorageScrubber.getDamageCounter(environment.getMetrics()).increment();
+            environment.getStorage().writeSnapshotBlocking(name, initialContent);
+            return Optional.of(initialContent);
         }
     }
 

@@ -29,7 +29,7 @@ class InboundConnectionsTest {
     private final List<Socket> sockets = new ArrayList<>();
     private final CompletableFuture<Channel> firstChannel = new CompletableFuture<>();
     private final Channel server = connections
-            .bindServer(new InetSocketAddress("127.0.0.1", 0), channel -> {
+            .bindServer(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), channel -> {
                 firstChannel.complete(channel);
                 connections.markIdentified(channel, /* isEvictable= */ true);
                 var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {GREETING}));

@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Chooses the next change to the set of voters. Each change replaces or adds one voter. */
-final class VoterPolicy {
+public final class VoterPolicy {
     /** Any two majorities of an even number of voters share two, so one rolled-back disk cannot lose an update. */
-    static final int VOTER_COUNT = 4;
+    public static final int VOTER_COUNT = 4;
 
     private VoterPolicy() {}
 

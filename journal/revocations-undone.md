@@ -1,0 +1,20 @@
+# A later command undid the revocation of a node
+
+**Found by** independent testers (models).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A revoked node answered with a forged announcement, and `replace-ca` gave it a new certificate | The command adopted the highest serial of any node | It starts from the ledger's announcement, skips the nodes that this revokes, and adopts a newer one only if two nodes agree |
+| A resumed `replace-ca` admitted a removed node again | It dropped all revocations, although the new CA had issued that node a certificate | Only the run that created the CA drops them |
+| A node with a new disk admitted a node that was revoked before the operator's registration | The ledger never got that announcement | `operator.json` carries it, and `operator register` publishes it |
+| A thief announced serial 2^63-1, and `reset-ca` overflowed | Any serial was accepted | A serial grows by a bounded step |
+| Two runs of `reset-ca` signed one serial | It depended only on the ledger's | It includes the wall time |
+
+Verifying a node's answer was not enough, because every node has the voting key.
+
+**Still open.** A guarantor with a new disk learns revocations only from the ledger. Asking its peers needs an announcement that a node cannot forge, and a way to reach peers whose CA it does not know.
+Some clients do not apply revocations.
+
+**Cost.** While the ledger is down, a certificate command needs two nodes. An `operator.json` with an announcement needs `operator register` of 0.4.0.
+
+**Tests.** `OperatorLifeCycleTest`, `JoinNetworkTest` and `AccessReplicasTest`.
