@@ -27,6 +27,7 @@ public final class ExpiryService {
     private final ReplicaSet replicas;
     private final LedgerClient ledger;
     private final LockSettler settler;
+    private final UnsettledRecordBudget budget;
     private final int partitionCount;
     private final Duration roundInterval;
 
@@ -39,6 +40,7 @@ public final class ExpiryService {
             RecordFormatGate formatGate) {
         this.environment = environment;
         this.config = config;
+        this.budget = new UnsettledRecordBudget(config.maxUnsettledRecords());
         this.store = store;
         this.replicas = replicas;
         this.ledger = new LedgerClient(environment, directory);
@@ -72,7 +74,15 @@ public final class ExpiryService {
         Runnable scheduleNextRound = () -> environment.schedule(
                 Duration.ofMillis(Math.max(0, nextRoundMillis - environment.getMonotonicMillis())),
                 () -> runRound(partition));
-        new TableSweep(environment, config, store.getTable(), replicas, settler, roundInterval, scheduleNextRound)
+        new TableSweep(
+                        environment,
+                        config,
+                        budget,
+                        store.getTable(),
+                        replicas,
+                        settler,
+                        roundInterval,
+                        scheduleNextRound)
                 .runStep();
     }
 

@@ -2,10 +2,13 @@ package org.signonce.guarantor.member;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.guarantor.config.GuarantorConfig;
@@ -17,6 +20,7 @@ import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RecordTable;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.runtime.Environment;
@@ -64,6 +68,25 @@ final class LockSettler {
             environment.execute(() -> callback.accept(OptionalInt.empty()));
             return;
         }
+        // The ledger refuses a whole query that names a lock of a committee without this operator.
+        Collection<List<LockKey>> groups = locks.stream()
+                .collect(Collectors.groupingBy(
+                        lock -> PartitionKey.getCommitteeId(lock.partitionKey()), TreeMap::new, Collectors.toList()))
+                .values();
+        if (groups.isEmpty()) {
+            environment.execute(() -> callback.accept(OptionalInt.of(0)));
+        }
+        List<OptionalInt> closedCounts = new ArrayList<>();
+        groups.forEach(group -> settleCommitteeLocks(shard, group, closedCount -> {
+            closedCounts.add(closedCount);
+            if (closedCounts.size() == groups.size()) {
+                callback.accept(
+                        closedCounts.stream().flatMapToInt(OptionalInt::stream).reduce(Integer::sum));
+            }
+        }));
+    }
+
+    private void settleCommitteeLocks(ShardConfiguration shard, List<LockKey> locks, Consumer<OptionalInt> callback) {
         ledger.getSpentRanges(toReferences(locks), result -> {
             if (result instanceof CallResult.Success<List<IntervalSet>>(List<IntervalSet> spentRanges)) {
                 closeLocks(

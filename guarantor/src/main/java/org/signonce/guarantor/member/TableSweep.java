@@ -9,10 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.store.LockKey;
-import org.signonce.guarantor.store.LockState;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.RecordTable;
-import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.runtime.Environment;
@@ -31,7 +29,7 @@ final class TableSweep {
     private static final int BACKUP_LAG_ROUNDS = 4;
 
     private final Environment environment;
-    private final GuarantorConfig config;
+    private final UnsettledRecordBudget budget;
     private final RecordTable table;
     private final ReplicaSet replicas;
     private final LockSettler settler;
@@ -44,19 +42,20 @@ final class TableSweep {
     private final List<LockKey> dueLocks = new ArrayList<>();
     private @Nullable KeyRange remainingKeys;
     private int queryCount;
-    private long unsettledRecordCount;
     private boolean hasQueryFailed;
 
     TableSweep(
             Environment environment,
             GuarantorConfig config,
+            UnsettledRecordBudget budget,
             RecordTable table,
             ReplicaSet replicas,
             LockSettler settler,
             Duration roundInterval,
             Runnable onFinished) {
         this.environment = environment;
-        this.config = config;
+        this.budget = budget;
+        budget.startSweep();
         this.table = table;
         this.replicas = replicas;
         this.settler = settler;
@@ -131,22 +130,11 @@ final class TableSweep {
         }
         long nowSeconds = LockStore.getTimeSeconds(environment);
         for (LockKey lock : locks) {
-            int oldCount = table.coalesceLock(lock, IntervalSet.EMPTY, nowSeconds, LockState.UNLIMITED);
-            int maxCount = getMaxUnsettledCount();
-            if (oldCount > maxCount) {
+            if (isTableFull
+                    ? table.limitOldRecords(lock, nowSeconds, 0, _ -> true)
+                    : table.limitOldRecords(lock, nowSeconds, RecordTable.PROTECTED_RECORDS, budget::isExceededBy)) {
                 forcedCounter.increment();
-                oldCount = table.coalesceLock(lock, IntervalSet.EMPTY, nowSeconds, maxCount);
             }
-            unsettledRecordCount += Math.max(0, oldCount - RecordTable.PROTECTED_RECORDS);
         }
-    }
-
-    private int getMaxUnsettledCount() {
-        if (isTableFull) {
-            return 0;
-        }
-        return unsettledRecordCount >= config.maxUnsettledRecords()
-                ? RecordTable.PROTECTED_RECORDS
-                : LockState.UNLIMITED;
     }
 }

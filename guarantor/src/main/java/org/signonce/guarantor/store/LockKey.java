@@ -6,8 +6,8 @@ import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 
 /**
- * Identifies a lock by its partition key and the first 128 bits of its ID. Truncation is safe: two locks with equal keys
- * would share their records, which can only cause refusals.
+ * Identifies a lock by its partition key and the first 128 bits of its ID. Two locks with equal keys share their records,
+ * and the closure of one deletes those of both. Finding such a pair takes about 2^64 hashes.
  */
 public record LockKey(long partitionKey, long idHigh, long idLow) implements Encodable {
     public static LockKey of(long partitionKey, Hash lockId) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
@@ -284,6 +285,16 @@ final class LockSegment {
             return state.enforceLimits() || changed;
         });
         return decoded.countOldRecords(nowSeconds);
+    }
+
+    /** See {@link RecordTable#limitOldRecords}. */
+    boolean limitOldRecords(int slot, long nowSeconds, int protectedCount, LongPredicate isExcess) {
+        long previousSequence = context.sequence;
+        applyChange(slot, decodeState(slot), state -> {
+            boolean changed = state.limitOldRecords(nowSeconds, protectedCount, isExcess);
+            return state.enforceLimits() || changed;
+        });
+        return context.sequence > previousSequence;
     }
 
     /** Returns the first time at which a record of {@code recordSeconds} is old. */

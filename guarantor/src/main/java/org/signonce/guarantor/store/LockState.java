@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
@@ -246,16 +247,22 @@ public final class LockState {
                 return true;
             }
         }
-        boolean changed = spentRanges.getIntervalCount() > 0 && coalesceOldest(oldCount, spentRanges, false);
+        boolean changed = spentRanges.getIntervalCount() > 0 && coalesceOldest(oldCount, spentRanges, _ -> false);
         int excessCount = countOldRecords(nowSeconds) - maxUnsettledCount;
-        return (excessCount > 0 && coalesceOldest(excessCount, spentRanges, true)) || changed;
+        return (excessCount > 0 && coalesceOldest(excessCount, spentRanges, _ -> true)) || changed;
+    }
+
+    /** See {@link RecordTable#limitOldRecords}. */
+    boolean limitOldRecords(long nowSeconds, int protectedCount, LongPredicate isExcess) {
+        int candidateCount = countOldRecords(nowSeconds) - protectedCount;
+        return candidateCount > 0 && coalesceOldest(candidateCount, IntervalSet.EMPTY, isExcess);
     }
 
     /** Applies the limits on records and intervals, and returns whether the state changed. */
     boolean enforceLimits() {
         // A quarter is freed at once, so that the cost per record stays constant.
         boolean changed = recordCount > MAX_EXACT_RECORDS
-                && coalesceOldest(recordCount - MAX_EXACT_RECORDS * 3 / 4, IntervalSet.EMPTY, true);
+                && coalesceOldest(recordCount - MAX_EXACT_RECORDS * 3 / 4, IntervalSet.EMPTY, _ -> true);
         int excessCount = intervals.getIntervalCount() - MAX_INTERVALS;
         if (excessCount > 0) {
             // Wallets spend from left to right, so the lowest gaps are the oldest.
@@ -338,7 +345,7 @@ public final class LockState {
     }
 
     /** Merges the intervals and the eligible ones of the {@code oldCount} oldest records in one pass over both. */
-    private boolean coalesceOldest(int oldCount, IntervalSet spentRanges, boolean isForced) {
+    private boolean coalesceOldest(int oldCount, IntervalSet spentRanges, LongPredicate isForcedByAmount) {
         BitSet oldIndexes = findOldestRecords(oldCount);
         LongArrayList bounds = new LongArrayList();
         int intervalIndex = 0;
@@ -354,7 +361,9 @@ public final class LockState {
                         keptEnd,
                         spentRanges);
             }
-            if (oldIndexes.get(index) && (isForced || spentRanges.contains(start, get(index, END)))) {
+            if (oldIndexes.get(index)
+                    && (isForcedByAmount.test(get(index, END) - start)
+                            || spentRanges.contains(start, get(index, END)))) {
                 appendInterval(bounds, start, get(index, END), keptEnd, spentRanges);
             } else if (index < recordCount) {
                 keptEnd = get(index, END);

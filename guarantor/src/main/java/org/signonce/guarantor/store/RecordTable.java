@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
@@ -383,6 +384,16 @@ public final class RecordTable {
         return segment == null || slot == SlotArray.ABSENT || segment.isInterval(slot)
                 ? 0
                 : segment.coalesceLock(slot, spentRanges, nowSeconds, maxUnsettledCount);
+    }
+
+    /**
+     * Passes the amount of each old record of a lock, except the newest {@code protectedCount}, to {@code isExcess}, and
+     * coalesces the record if that returns true. Returns whether it has coalesced any.
+     */
+    public boolean limitOldRecords(LockKey key, long nowSeconds, int protectedCount, LongPredicate isExcess) {
+        return isCoalescible(key)
+                && getOrCreateSegment(key)
+                        .limitOldRecords(getSlots(key).findSlot(key), nowSeconds, protectedCount, isExcess);
     }
 
     /** Returns whether a lock has an exact record or a gap. */

@@ -1,6 +1,7 @@
 package org.signonce.guarantor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
@@ -110,6 +112,18 @@ class RecordTableTest {
         source.coalesceLock(largeLock, IntervalSet.ofBounds(0, 19_700), 1_000, LockState.UNLIMITED);
 
         assertThat(source.getLiveBytes()).isBetween(600L * Hash.BYTES, 100_000L);
+    }
+
+    @Test
+    void proofOfOneLockDoesNotCountForAnotherWithTheSameIdPrefix() {
+        var range = new SpendRecord.Range(LockKey.of(1, new Hash(2, 3, 4, 5)), 1, 0, 10);
+        source.addProvenSpend(new SpendRecord(Hash.createRandom(random), List.of(range)), new long[] {7}, 0);
+
+        long provenNumber = source.getProvenNumber(LockKey.of(1, new Hash(2, 3, 6, 7)));
+
+        expectFailure(
+                "two locks whose IDs share 128 bits can get a second vote",
+                () -> assertThat(provenNumber).isEqualTo(LockNumber.NONE));
     }
 
     @Test

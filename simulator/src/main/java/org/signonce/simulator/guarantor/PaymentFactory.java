@@ -83,7 +83,12 @@ public final class PaymentFactory {
 
     /** Creates a lock in the batch at {@code height} whose fallback time is {@code lifetimeMillis} after the genesis. */
     public OwnedLock createLock(SigningKey ownerKey, long height, long lifetimeMillis) {
-        LockTerms terms = new LockTerms(ownerKey.getPublicKey(), 0, parameters.genesisTimeMillis() + lifetimeMillis);
+        return createLock(ownerKey, 0, height, lifetimeMillis);
+    }
+
+    OwnedLock createLock(SigningKey ownerKey, int committeeId, long height, long lifetimeMillis) {
+        LockTerms terms =
+                new LockTerms(ownerKey.getPublicKey(), committeeId, parameters.genesisTimeMillis() + lifetimeMillis);
         Lock lock = new Lock(terms, LOCK_AMOUNT, Hash.createRandom(random));
         Hash lockId = lock.computeId(parameters.networkId());
         MerklePath path = createUniquePath();
@@ -122,7 +127,7 @@ public final class PaymentFactory {
         Spend spend = new Spend(
                 parameters.networkId(),
                 ownerKey.getPublicKey(),
-                0,
+                sorted.getFirst().provenLock().lock().committeeId(),
                 sorted.stream()
                         .map(lock -> new Input(lock.id(), offset, amount))
                         .toList(),

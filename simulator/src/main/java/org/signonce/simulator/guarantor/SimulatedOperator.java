@@ -21,6 +21,7 @@ import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
@@ -34,6 +35,7 @@ import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -266,13 +268,16 @@ public final class SimulatedOperator {
         network.register(
                 SpendFeedMethods.READ_SPEND_FEED, (_, query, responder) -> responder.respond(readSpendFeed(query)));
         // This false answer makes the nodes forget as much as they can, which must never lead to a second signature.
-        network.register(
-                LedgerMethods.GET_SPENT_RANGES,
-                (_, locks, responder) -> responder.respond(locks.stream()
-                        .map(lock -> IntervalSet.ofBounds(
-                                0,
-                                closedNumbersByIdWord.containsKey(lock.idWord0()) ? Long.MAX_VALUE : falselySpentEnd))
-                        .toList()));
+        network.register(LedgerMethods.GET_SPENT_RANGES, (_, locks, responder) -> {
+            if (locks.stream().anyMatch(lock -> PartitionKey.getCommitteeId(lock.partitionKey()) != 0)) {
+                responder.fail(ErrorCode.UNAUTHENTICATED, "the operator is a member of committee 0 only");
+                return;
+            }
+            responder.respond(locks.stream()
+                    .map(lock -> IntervalSet.ofBounds(
+                            0, closedNumbersByIdWord.containsKey(lock.idWord0()) ? Long.MAX_VALUE : falselySpentEnd))
+                    .toList());
+        });
         network.register(
                 LedgerMethods.GET_CLOSED_LOCK_NUMBERS,
                 (_, locks, responder) -> responder.respond(locks.stream()

@@ -1,9 +1,11 @@
 package org.signonce.simulator.guarantor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -187,6 +189,23 @@ class SpendFollowerTest extends OperatorFixture {
         assertThat(requestVotes(List.of(conflictingPayment))).hasOnlyElementsOfType(VoteOutcome.Refused.class);
         simulation.runFor(POLL_DELAY);
         assertVoted(payment);
+    }
+
+    @Test
+    void refusesSettledCoinsDuringALongCatchUp() {
+        operator.setFeedPageRanges(1);
+        operator.getMachine("n0").pause();
+        Collections.nCopies(20_000, payments.createPayment(lock, 1_000, 1)).forEach(operator::settlePayment);
+        operator.settlePayment(payment);
+        simulation.runFor(Duration.ofSeconds(5));
+        operator.getMachine("n0").resume();
+        simulation.runFor(Duration.ofSeconds(6));
+
+        VoteOutcome outcome = requestVotes(List.of(conflictingPayment)).getFirst();
+
+        expectFailure(
+                "a shard that follows the ledger votes for settled coins after 5 s of catching up",
+                () -> assertThat(outcome).isInstanceOf(VoteOutcome.Refused.class));
     }
 
     @Test
