@@ -9,6 +9,7 @@ import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
 import org.signonce.gateway.config.GatewayConfig;
@@ -183,8 +184,9 @@ public final class GatewayNode implements Node {
         recentSpends.start();
         merchants.start();
         earlyReversals.start(networkId, peers);
-        certificateOutbox.start(
-                new CertificateSubmitter(environment, directory, ledger, certificateOutbox, recentSpends));
+        certificateOutbox.start(new CertificateSubmitter(
+                environment, directory, self, receiver, ledger, certificateOutbox, recentSpends));
+        new LedgerRelay(environment, directory).registerMethods();
         reversalService.start();
         scrubber = new StorageScrubber(environment, (name, position) -> {
             certificateOutbox.repairLog(name, position);

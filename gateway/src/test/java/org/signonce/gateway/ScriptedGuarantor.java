@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -20,12 +21,19 @@ import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.simulated.Simulation;
 
@@ -102,6 +110,30 @@ final class ScriptedGuarantor {
         return recorded.stream().noneMatch(spend::conflictsWith)
                 && statements.stream().noneMatch(statement -> statement.deniesSpend(spend))
                 && recorded.add(spend);
+    }
+
+    void startRelay(NetworkDirectory directory) {
+        new LedgerRelay(environment, directory).registerMethods();
+    }
+
+    /** Relays probes, and answers each bundle with a receipt that the ledger has not signed. */
+    void startDishonestRelay(NetworkDirectory directory) {
+        Network network = environment.getNetwork();
+        network.register(
+                RelayMethods.GET_TIME,
+                (_, request, reply) -> network.call(
+                        directory.ledgerPartitions().get(request.partition()).primary(),
+                        LedgerMethods.GET_TIME,
+                        request.body(),
+                        LedgerRelay.PROBE_TIMEOUT,
+                        result -> result.sendTo(reply)));
+        network.register(
+                RelayMethods.SUBMIT_CERTIFICATES,
+                (_, request, reply) -> reply.respond(Receipt.sign(
+                        networkId,
+                        Receipt.hashSubmission(networkId, request.body()),
+                        List.of(new Decision(Outcome.SETTLED, 1)),
+                        key)));
     }
 
     /** Occupies the queue for {@code duration}, as a garbage collection would. */

@@ -57,6 +57,7 @@ import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendFeedCursor;
@@ -191,6 +192,7 @@ final class AccessProbe implements AutoCloseable {
         var evidence =
                 new Evidence.DoubleVote(spend, vote, received.spend(), Vote.sign(networkId, received.id(), ownKey));
         callMethod(LedgerMethods.SUBMIT_CERTIFICATES, bundle);
+        callMethod(RelayMethods.SUBMIT_CERTIFICATES, new RelayMethods.Request<>(0, bundle));
         callMethod(WatchtowerMethods.REPORT_VOTES, new VoteReport(true, bundle));
         callMethod(LedgerMethods.SUBMIT_EVIDENCE, evidence.encode());
         callMethod(WatchtowerMethods.SUBMIT_EVIDENCE, evidence);
@@ -280,6 +282,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(AccessMethods.SET_ACCESS_POLICY, new AccessPolicy(1_000, false, List.of(), List.of()));
         callMethod(GuarantorMethods.GET_ROUTING_TABLE, Empty.INSTANCE);
         callMethod(LedgerMethods.GET_TIME, Hash.ZERO);
+        callMethod(RelayMethods.GET_TIME, new RelayMethods.Request<>(0, Hash.ZERO));
         callMethod(LedgerMethods.GET_STATUS, 0L);
         callMethod(LedgerMethods.GET_BATCH, 1L);
         callMethod(LedgerMethods.EXPORT_BATCH, new PageRequest(1, 0));

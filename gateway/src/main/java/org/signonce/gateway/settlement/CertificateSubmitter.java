@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
@@ -20,6 +21,7 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.metrics.Counter;
+import org.signonce.runtime.rpc.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,8 @@ public final class CertificateSubmitter implements Outbox.Processor {
     public CertificateSubmitter(
             Environment environment,
             NetworkDirectory directory,
+            Endpoint self,
+            Receiver receiver,
             LedgerClient ledger,
             Outbox outbox,
             RecentSpends recentSpends) {
@@ -49,8 +53,10 @@ public final class CertificateSubmitter implements Outbox.Processor {
         // An alert on the increase of a counter misses the first claim unless the series starts at zero.
         decisionCounters.put(Outcome.CLAIMED, createDecisionCounter(Outcome.CLAIMED));
         for (int partition = 0; partition < directory.ledgerPartitions().size(); partition++) {
+            RelayFinder relays = new RelayFinder(environment, directory, receiver, self, partition);
+            BundleRouter router = new BundleRouter(environment, directory.parameters(), ledger, relays, partition);
             submitters.add(
-                    new PartitionSubmitter(environment, networkId, ledger, outbox, partition, this::handleDecisions));
+                    new PartitionSubmitter(environment, networkId, router, outbox, partition, this::handleDecisions));
         }
     }
 

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
 import org.signonce.protocol.Certificate;
@@ -43,7 +42,7 @@ final class PartitionSubmitter {
 
     private final Environment environment;
     private final NetworkId networkId;
-    private final LedgerClient ledger;
+    private final BundleRouter router;
     private final Outbox outbox;
     private final int partition;
     private final Listener listener;
@@ -57,13 +56,13 @@ final class PartitionSubmitter {
     PartitionSubmitter(
             Environment environment,
             NetworkId networkId,
-            LedgerClient ledger,
+            BundleRouter router,
             Outbox outbox,
             int partition,
             Listener listener) {
         this.environment = environment;
         this.networkId = networkId;
-        this.ledger = ledger;
+        this.router = router;
         this.outbox = outbox;
         this.partition = partition;
         this.listener = listener;
@@ -89,7 +88,8 @@ final class PartitionSubmitter {
 
     private List<OutboxEntry> takeEntries() {
         List<OutboxEntry> taken = new ArrayList<>(List.of(entries.removeFirst()));
-        long freeBytes = isFailing || window >= MAX_WINDOW
+        // A relay may read only the payments of its own committees.
+        long freeBytes = isFailing || router.isCutOff() || window >= MAX_WINDOW
                 ? 0
                 : MAX_MERGED_BYTES - taken.getFirst().getPayloadBytes();
         while (!entries.isEmpty() && entries.getFirst().getPayloadBytes() <= freeBytes) {
@@ -125,7 +125,7 @@ final class PartitionSubmitter {
     }
 
     private void sendSubmission(List<OutboxEntry> taken, List<byte[]> payloads, Submission submission) {
-        ledger.submitBundle(partition, submission.bundle, result -> {
+        router.submitBundle(submission.bundle, result -> {
             switch (result) {
                 case CallResult.Success<Receipt>(Receipt receipt) -> {
                     isFailing = false;

@@ -27,6 +27,7 @@ import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
@@ -142,6 +143,8 @@ public final class AccessTable {
                     restrict(SpendFeedMethods.READ_SPEND_FEED, List.of(NAMED_OPERATOR, AUDITOR)),
                     define(AccessMethods.GET_ACCESS_POLICY, Kind.OPEN, ANYONE),
                     define(AccessMethods.SET_ACCESS_POLICY, Kind.PRIVILEGED, ISSUER),
+                    define(RelayMethods.SUBMIT_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),
+                    define(RelayMethods.GET_TIME, Kind.PRIVILEGED, ACQUIRER),
                     define(GatewayMethods.SUBMIT_PAYMENTS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.GET_TIME_BOUND, Kind.TERMINAL, ANYONE),
                     define(GatewayMethods.REVERSE_PAYMENTS, Kind.TERMINAL, API_KEY),

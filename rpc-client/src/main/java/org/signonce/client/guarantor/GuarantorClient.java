@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -90,6 +91,13 @@ public final class GuarantorClient {
     /** Returns the table from which this client learns the operators' new addresses and CAs. The caller keeps it current. */
     public AnnouncementTable getAnnouncements() {
         return announcements;
+    }
+
+    /** Returns the known nodes of each operator. */
+    public SortedMap<PublicKey, List<Endpoint>> getEndpointsByOperator() {
+        SortedMap<PublicKey, List<Endpoint>> endpointsByOperator = new TreeMap<>();
+        routers.forEach((operator, router) -> endpointsByOperator.put(operator, router.getKnownEndpoints()));
+        return endpointsByOperator;
     }
 
     private void applyAnnouncement(OperatorAnnouncement announcement) {

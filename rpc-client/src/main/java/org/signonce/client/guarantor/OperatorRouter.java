@@ -62,6 +62,10 @@ final class OperatorRouter {
         omissionSuspendedUntilMillis = environment.getMonotonicMillis() + OMISSION_SUSPENSION_MILLIS;
     }
 
+    List<Endpoint> getKnownEndpoints() {
+        return knownEndpoints;
+    }
+
     long getVersion() {
         return table == null ? 0 : table.version();
     }

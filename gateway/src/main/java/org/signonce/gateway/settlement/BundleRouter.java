@@ -1,0 +1,174 @@
+package org.signonce.gateway.settlement;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.LedgerRelay;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.api.ledger.RelayMethods;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends certificate bundles to one ledger partition: directly, or through relays while this gateway is cut off from it.
+ *
+ * <p>The gateway is cut off if a direct probe fails that began after a relay's probe had succeeded. So the end of a ledger
+ * outage sends no bundle through a relay. See journal/certificates-of-cut-off-gateways.md.
+ */
+final class BundleRouter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BundleRouter.class);
+
+    /** The least time between two checks of the route, and the wait for a receipt that starts one. */
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private final Environment environment;
+    private final NetworkParameters parameters;
+    private final LedgerClient ledger;
+    private final RelayFinder relays;
+    private final int partition;
+    private final Set<Submission> directSubmissions = new LinkedHashSet<>();
+    private boolean isCutOff;
+    private boolean lacksRelay;
+    private boolean isChecking;
+    private boolean isCheckRequested;
+
+    private static final class Submission {
+        final byte[] bundle;
+        final Consumer<CallResult<Receipt>> callback;
+
+        Submission(byte[] bundle, Consumer<CallResult<Receipt>> callback) {
+            this.bundle = bundle;
+            this.callback = callback;
+        }
+    }
+
+    /** {@code ledger} must make one attempt per call. */
+    BundleRouter(
+            Environment environment,
+            NetworkParameters parameters,
+            LedgerClient ledger,
+            RelayFinder relays,
+            int partition) {
+        this.environment = environment;
+        this.parameters = parameters;
+        this.ledger = ledger;
+        this.relays = relays;
+        this.partition = partition;
+    }
+
+    boolean isCutOff() {
+        return isCutOff;
+    }
+
+    /** Passes a verified receipt or a failure to {@code callback}, once. */
+    void submitBundle(byte[] bundle, Consumer<CallResult<Receipt>> callback) {
+        Submission submission = new Submission(bundle, callback);
+        if (isCutOff) {
+            relaySubmission(submission);
+            return;
+        }
+        directSubmissions.add(submission);
+        Cancellable checkTimer = environment.schedule(CHECK_INTERVAL, this::checkRoute);
+        ledger.submitBundle(partition, bundle, result -> {
+            if (result instanceof CallResult.Success && !isCutOff) {
+                checkTimer.cancel();
+                relays.clearRelays();
+            }
+            if (directSubmissions.remove(submission)) {
+                callback.accept(result);
+            }
+        });
+    }
+
+    private void checkRoute() {
+        isCheckRequested = isChecking;
+        if (isChecking) {
+            return;
+        }
+        isChecking = true;
+        boolean hadRelay = relays.hasRelay();
+        ledger.getTimeMillis(partition, result -> {
+            boolean isUnreachable =
+                    result instanceof CallResult.Failure<Long> failure && failure.code() != ErrorCode.OVERLOADED;
+            if (!isUnreachable) {
+                isCutOff = false;
+                relays.clearRelays();
+            } else if (!hadRelay || lacksRelay) {
+                lacksRelay = false;
+                relays.probeCandidates();
+            } else if (!isCutOff) {
+                switchToRelays();
+            }
+            environment.schedule(CHECK_INTERVAL, () -> {
+                isChecking = false;
+                if (isCheckRequested || isCutOff || (isUnreachable && !directSubmissions.isEmpty())) {
+                    checkRoute();
+                }
+            });
+        });
+    }
+
+    private void switchToRelays() {
+        LOGGER.warn(
+                "ledger partition {} is unreachable from this gateway; other nodes relay its certificates", partition);
+        isCutOff = true;
+        directSubmissions.forEach(this::relaySubmission);
+        directSubmissions.clear();
+    }
+
+    private void relaySubmission(Submission submission) {
+        environment.offload(() -> readCommitteeIds(submission.bundle), committeeIds -> {
+            Endpoint relay = relays.selectRelay(committeeIds);
+            if (relay != null) {
+                callRelay(relay, submission);
+                return;
+            }
+            isCutOff &= relays.hasRelay();
+            lacksRelay = isCutOff;
+            // This code moves the bundle behind those of other committees, which may have a relay.
+            submission.callback.accept(new CallResult.Failure<>(
+                    ErrorCode.FAILED_PRECONDITION, "no relay serves committees " + committeeIds));
+        });
+    }
+
+    private void callRelay(Endpoint relay, Submission submission) {
+        environment
+                .getNetwork()
+                .call(
+                        relay,
+                        RelayMethods.SUBMIT_CERTIFICATES,
+                        new RelayMethods.Request<>(partition, submission.bundle),
+                        LedgerRelay.SUBMISSION_TIMEOUT,
+                        result -> {
+                            if (result instanceof CallResult.Success<Receipt>(Receipt receipt)
+                                    && receipt.verify(parameters, submission.bundle)) {
+                                submission.callback.accept(result);
+                                return;
+                            }
+                            // A relay may lie about its failure, so each failure removes it until its next probe.
+                            relays.removeRelay(relay);
+                            boolean isOverloaded = result instanceof CallResult.Failure<Receipt> failure
+                                    && failure.code() == ErrorCode.OVERLOADED;
+                            submission.callback.accept(new CallResult.Failure<>(
+                                    isOverloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
+                                    "relay %s returned no valid receipt".formatted(relay)));
+                        });
+    }
+
+    private Set<Integer> readCommitteeIds(byte[] bundle) {
+        return CertificateBundle.readSpends(new ByteReader(parameters.networkId(), bundle)).stream()
+                .map(signed -> signed.spend().committeeId())
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,81 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.gateway.GatewayFixture.PRICE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.ledger.RelayMethods;
+import org.signonce.runtime.simulated.Message;
+import org.signonce.runtime.simulated.SimulatedMachine;
+
+/** An accepted payment reaches the ledger within the accept margin while any node that its gateway reaches does. */
+class CutOffGatewayTest {
+    private final GatewayFixture fixture = new GatewayFixture(171);
+    private final GatewayFixture.Payer payer = fixture.createPayer();
+
+    @Test
+    void thirdGatewayRelaysForBothHoldersOfACertificate() {
+        blockLedgerLinks(2);
+
+        assertPaymentsSettle(1);
+    }
+
+    @Test
+    void oneGuarantorRelaysForAWholeGroup() {
+        fixture.guarantors.getLast().startRelay(fixture.directory);
+        blockLedgerLinks(3);
+
+        assertPaymentsSettle(600);
+    }
+
+    @Test
+    void forgedReceiptsDoNotReleaseACertificate() {
+        fixture.guarantors.subList(0, 4).forEach(guarantor -> guarantor.startDishonestRelay(fixture.directory));
+        fixture.guarantors.getLast().startRelay(fixture.directory);
+        blockLedgerLinks(3);
+
+        assertPaymentsSettle(5);
+    }
+
+    @Test
+    void endOfALedgerOutageRelaysNoCertificate() {
+        fixture.guarantors.forEach(guarantor -> guarantor.startRelay(fixture.directory));
+        List<Message> relayed = new ArrayList<>();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.hasMethod(RelayMethods.SUBMIT_CERTIFICATES)) {
+                relayed.add(message);
+            }
+        });
+        for (int index = 0; index < 10; index++) {
+            fixture.stopLedger();
+            assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+            fixture.simulation.runFor(Duration.ofMillis(2_000 + 70 * index));
+            fixture.startLedger();
+            fixture.runBatches(3);
+        }
+
+        assertThat(relayed).isEmpty();
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(10 * PRICE);
+    }
+
+    private void blockLedgerLinks(int gatewayCount) {
+        for (SimulatedMachine gateway : fixture.gatewayMachines.subList(0, gatewayCount)) {
+            fixture.ledgerMachines.forEach(
+                    ledger -> fixture.simulation.getNetwork().blockLink(gateway.getEndpoint(), ledger.getEndpoint()));
+        }
+    }
+
+    private void assertPaymentsSettle(int paymentCount) {
+        for (int count = 0; count < paymentCount; count++) {
+            assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        }
+        fixture.simulation.runFor(Duration.ofMillis(GatewayFixture.ACCEPT_MARGIN_MILLIS / 2));
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(paymentCount * PRICE);
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("outbox_entries", 0);
+    }
+}

@@ -1,0 +1,35 @@
+package org.signonce.protocol.api.ledger;
+
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+
+/**
+ * The methods with which any node passes a gateway's call on to a ledger partition. The ledger signs both responses, so the
+ * relay needs no trust.
+ */
+public final class RelayMethods {
+    /** Relays {@link LedgerMethods#SUBMIT_CERTIFICATES}. */
+    public static final Method<Request<byte[]>, Receipt> SUBMIT_CERTIFICATES =
+            define(600, "relay.submit_certificates", LedgerMethods.SUBMIT_CERTIFICATES);
+
+    /** Relays {@link LedgerMethods#GET_TIME}. */
+    public static final Method<Request<Hash>, TimeReply> GET_TIME =
+            define(601, "relay.get_time", LedgerMethods.GET_TIME);
+
+    /** {@code body} is the request for the primary of {@code partition}. */
+    public record Request<Q>(int partition, Q body) {}
+
+    private RelayMethods() {}
+
+    private static <Q, R> Method<Request<Q>, R> define(int id, String name, Method<Q, R> ledgerMethod) {
+        Codec<Q> bodyCodec = ledgerMethod.requestCodec();
+        Codec<Request<Q>> requestCodec = new Codec<>(
+                (writer, request) -> bodyCodec.writer().accept(writer.writeVarint(request.partition()), request.body()),
+                reader -> new Request<>(
+                        reader.readBoundedInt("partition", Integer.MAX_VALUE),
+                        bodyCodec.reader().apply(reader)));
+        return new Method<>(id, name, Access.PUBLIC, requestCodec, ledgerMethod.responseCodec());
+    }
+}
