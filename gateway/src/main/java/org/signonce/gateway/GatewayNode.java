@@ -17,7 +17,9 @@ import org.signonce.gateway.group.EarlyReversals;
 import org.signonce.gateway.group.GroupMembership;
 import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
+import org.signonce.gateway.group.PaymentIdFetcher;
 import org.signonce.gateway.group.RecentSpends;
+import org.signonce.gateway.group.SpendInspector;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxKind;
@@ -134,9 +136,11 @@ public final class GatewayNode implements Node {
 
         MerchantRegistry merchants = new MerchantRegistry(
                 environment, directory, ledger, () -> secrets.reversalKey().getPublicKey());
-        GroupStateSynchronizer groupState =
-                new GroupStateSynchronizer(environment, networkId, membership, receiver.getRegistry(), merchants);
+        GroupStateSynchronizer groupState = new GroupStateSynchronizer(
+                environment, directory, membership, receiver.getRegistry(), merchants, recentSpends::isComplete);
         EarlyReversals earlyReversals = new EarlyReversals(environment, ledger);
+        SpendInspector inspector =
+                new SpendInspector(environment, directory, membership, recentSpends, certificates::hasBacklog);
         PaymentService payments = new PaymentService(
                 environment,
                 config,
@@ -148,7 +152,8 @@ public final class GatewayNode implements Node {
                 earlyReversals,
                 merchants,
                 groupState,
-                new RetryResolver(environment, ledger, recentSpends, certificates::getBacklogAgeMillis));
+                new PaymentIdFetcher(environment, ledger, recentSpends),
+                new RetryResolver(environment, ledger, recentSpends, inspector, receiver));
         ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission);
         ReversalService reversalService = new ReversalService(
                 environment,
@@ -182,6 +187,7 @@ public final class GatewayNode implements Node {
 
         groupState.start();
         recentSpends.start();
+        inspector.start();
         merchants.start();
         earlyReversals.start(networkId, peers);
         certificateOutbox.start(new CertificateSubmitter(
@@ -239,7 +245,10 @@ public final class GatewayNode implements Node {
             return "the gateway has not started";
         }
         if (!components.groupState.isSynchronized()) {
-            return "waiting for the convictions that the group has stored: start the other gateways or the ledger";
+            return "waiting for the convictions that the group has stored: start the other gateways, or the ledger and the watchtowers";
+        }
+        if (!components.recentSpends.isLoaded()) {
+            return "copying the payment IDs and outboxes of the other gateways; if one disk is new, all of them must run";
         }
         if (!components.earlyReversals.isLoaded()) {
             return "waiting for the reversals that guarantors have not marked: start or upgrade the ledger";

@@ -3,6 +3,7 @@ package org.signonce.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
 import static org.signonce.gateway.GatewayFixture.TIMEOUT_MILLIS;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,6 +97,17 @@ class AcceptedRetryTest {
         applyCause(Cause.CONVICTIONS);
 
         assertThat(submitAt(0, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+    }
+
+    @Test
+    void secondSpendForAPaymentIdIsNotAcceptedByAnotherGroup() {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        PaymentOutcome outcome = submitAt(OTHER_GROUP, payer.signAgain(payment));
+
+        expectFailure(
+                "gateway groups do not compare their payment IDs",
+                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
     }
 
     @Test

@@ -126,14 +126,15 @@ class FinalReversalTest {
     }
 
     @Test
-    void paymentThatIsBeingStoredIsRefusedWhenItIsReversed() {
+    void paymentThatIsBeingStoredIsPendingWhenItIsReversed() {
         fixture.gatewayMachines.subList(1, 3).forEach(peer -> peer.setDiskLatency(DelayRange.ofMillis(500, 500)));
         List<PaymentOutcome> outcomes = startSubmission(0);
 
         fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
         fixture.runBatches(1);
 
-        assertThat(outcomes).containsExactly(PaymentOutcome.ofRefusal(RefusalCode.REVERSED));
+        assertThat(outcomes).containsExactly(PaymentOutcome.PENDING);
+        assertThat(fixture.submitPayment(payment).refusal()).isEqualTo(RefusalCode.REVERSED);
     }
 
     /** The other group has its votes before the marks, and is still writing the certificate after the final answer. */

@@ -42,6 +42,7 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -278,6 +279,14 @@ final class GatewayFixture {
         machine.replaceDisk(new SimulatedDisk());
         GatewayNode.initialize(machine.boot().getStorage());
         machine.kill();
+    }
+
+    /** Drops the requests and responses of the named methods. */
+    Cancellable dropMethods(String... methodNames) {
+        return simulation
+                .getNetwork()
+                .dropMessages(message ->
+                        List.of(methodNames).contains(message.request().method().name()));
     }
 
     Endpoint getGateway(int index) {

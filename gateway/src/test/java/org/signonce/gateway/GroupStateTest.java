@@ -17,6 +17,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
@@ -26,6 +27,7 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** Convictions and committees outlast restarts and a lost disk while the ledger and the watchtowers are down. */
@@ -98,6 +100,28 @@ class GroupStateTest {
         fixture.startGateway(1);
         fixture.awaitReady();
         assertNoPaymentIsAccepted(0);
+    }
+
+    /** Only the stopped gateway and the stopped watchtowers hold the conviction. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ledgerDoesNotReplaceThePeerThatHoldsAConviction(boolean isDiskLost) {
+        fixture.gatewayMachines.getFirst().kill();
+        SimulatedDisk oldDisk = fixture.gatewayMachines.getFirst().getDisk().copyDurable();
+        fixture.startGateway(0);
+        fixture.runBatches(2);
+        fixture.gatewayMachines.get(2).kill();
+        convictFirstOperator();
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+        fixture.dropMethods(WatchtowerMethods.READ_FEED.name());
+        fixture.gatewayMachines.getFirst().replaceDisk(oldDisk);
+
+        fixture.startLedger();
+        fixture.restartGateway(0, isDiskLost);
+        fixture.startGateway(2);
+
+        assertNoPaymentIsAccepted(0);
+        assertNoPaymentIsAccepted(2);
     }
 
     @Test

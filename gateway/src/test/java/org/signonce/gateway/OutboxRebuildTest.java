@@ -10,6 +10,7 @@ import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome.State;
@@ -69,7 +70,7 @@ class OutboxRebuildTest {
     }
 
     @Test
-    void newDiskServesPaymentsButIsNotReadyUntilItHasCopiedEveryPeer() {
+    void newDiskNeitherServesPaymentsNorIsReadyUntilItHasCopiedEveryPeer() {
         fixture.gatewayMachines.get(1).kill();
 
         fixture.restartGateway(0, true);
@@ -78,8 +79,9 @@ class OutboxRebuildTest {
         fixture.runBatches(3);
 
         assertThat(fixture.gateways[0].findUnreadyReason()).asString().contains("outboxes");
-        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
         fixture.startGateway(1);
         fixture.awaitReady();
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 }

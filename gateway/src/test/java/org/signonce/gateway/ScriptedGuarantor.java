@@ -51,6 +51,7 @@ final class ScriptedGuarantor {
     final SigningKey key;
     final Endpoint endpoint;
     Behavior behavior = Behavior.HONEST;
+    RefusalCode refusalCode = RefusalCode.CONFLICT;
     Duration delay = Duration.ZERO;
     /** Drawn for each request and added to {@code delay}. */
     Supplier<Duration> randomDelay = () -> Duration.ZERO;
@@ -198,7 +199,7 @@ final class ScriptedGuarantor {
             if (!isMark && reversedIds.contains(spends.get(index).id())) {
                 refusals.add(new VoteRefusal(index, RefusalCode.REVERSED, null));
             } else if (behavior == Behavior.FALSE_REFUSALS || !tryRecord(spends.get(index))) {
-                refusals.add(new VoteRefusal(index, RefusalCode.CONFLICT, findConflictingId(spends.get(index))));
+                refusals.add(new VoteRefusal(index, refusalCode, findConflictingId(spends.get(index))));
             }
         }
 

@@ -29,6 +29,8 @@ class TimeBoundTest {
         runUntilMarginIsAway(2_500);
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
         runUntilMarginIsAway(0);
+        assertExpiredWithoutTheLedger();
+        fixture.runBatches(2);
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(EXPIRED);
     }
 
@@ -78,7 +80,9 @@ class TimeBoundTest {
         Payment payment = payer.signPayment();
 
         assertThat(fixture.submitPayment(0, fixture.createRequest(payment).withTimeoutMillis(5_000)))
-                .isEqualTo(EXPIRED);
+                .isEqualTo(PaymentOutcome.PENDING);
+        fixture.runBatches(2);
+        assertThat(fixture.submitPayment(payment)).isEqualTo(EXPIRED);
 
         assertThat(fixture.countRequestedVotes()).isPositive();
         assertThat(fixture.getSpendStatus(payment).certificate()).isNull();

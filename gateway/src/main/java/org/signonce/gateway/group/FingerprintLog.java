@@ -1,6 +1,8 @@
 package org.signonce.gateway.group;
 
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
@@ -8,18 +10,20 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
-/** Writes the entries of a {@link FingerprintTable} to disk in the background, so that they outlast a restart of the whole group. */
+/** Writes the entries of a {@link FingerprintTable} to disk, so that they outlast a restart of the whole group. */
 final class FingerprintLog {
-    private static final int FORMAT_VERSION = 1;
+    private static final int VERSION_WITHOUT_EPOCH = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
-
-    /** The size of a record with one entry. */
-    private static final long MAX_BYTES_PER_ENTRY = RecordLog.RECORD_OVERHEAD_BYTES + 2 + 2 * Long.BYTES;
 
     private final Environment environment;
     private final FingerprintTable table;
     private final RecordLog log;
-    private long nextSequence;
+
+    /** The position of the first record with that epoch or a later one. */
+    private final TreeMap<Long, Long> startPositionsByEpoch = new TreeMap<>();
+
+    private FingerprintTable.Cursor cursor;
     private boolean isRewriting;
 
     /** Opens or creates the log, and adds its entries to {@code table}. */
@@ -28,12 +32,8 @@ final class FingerprintLog {
         this.table = table;
         Storage storage = environment.getStorage();
         log = storage.listLogs().contains(logName) ? storage.openLog(logName) : storage.createLog(logName);
-        log.replay(log.getStartPosition(), entry -> {
-            ByteReader reader = new ByteReader(networkId, entry.payload());
-            reader.expectVersion("fingerprint log record", FORMAT_VERSION);
-            table.addPage(FingerprintMessage.readPage(reader));
-        });
-        nextSequence = table.getEndSequence();
+        recoverEntries(networkId);
+        cursor = table.getEndCursor();
     }
 
     void writePeriodically() {
@@ -46,14 +46,41 @@ final class FingerprintLog {
         log.awaitDurable(onDurable);
     }
 
+    /** The newest entries without an epoch form the first generation. They precede all other records. */
+    private void recoverEntries(NetworkId networkId) {
+        FingerprintTable undated = new FingerprintTable(table.getGenerationCapacity());
+        log.replay(log.getStartPosition(), entry -> {
+            ByteReader reader = new ByteReader(networkId, entry.payload());
+            if (reader.readByte() == VERSION_WITHOUT_EPOCH) {
+                startPositionsByEpoch.putIfAbsent(FingerprintTable.FIRST_EPOCH, entry.position());
+                undated.putAllIfAbsent(FingerprintMessage.readPage(reader));
+            }
+        });
+        FingerprintTable.Cursor undatedCursor = FingerprintTable.Cursor.START;
+        while (!undatedCursor.equals(undated.getEndCursor())) {
+            FingerprintTable.Page page = undated.readPage(undatedCursor, false, FingerprintMessage.MAX_PAGE_ENTRIES);
+            table.mergePage(FingerprintTable.FIRST_EPOCH, page.keysAndValues(), FingerprintTable.Source.LOG);
+            undatedCursor = page.endCursor();
+        }
+        log.replay(log.getStartPosition(), entry -> {
+            if (entry.payload()[0] != VERSION_WITHOUT_EPOCH) {
+                ByteReader reader = new ByteReader(networkId, entry.payload());
+                reader.expectVersion("fingerprint log record", FORMAT_VERSION);
+                long epoch = reader.readVarint();
+                recordPosition(epoch, entry.position());
+                table.mergePage(epoch, FingerprintMessage.readPage(reader), FingerprintTable.Source.LOG);
+            }
+        });
+    }
+
     private void writeNewEntries() {
-        while (nextSequence < table.getEndSequence()) {
-            FingerprintTable.Page page =
-                    table.readPage(nextSequence, Long.MAX_VALUE, FingerprintMessage.MAX_PAGE_ENTRIES);
-            nextSequence = page.endSequence();
-            appendPage(page);
-            log.deleteBefore(
-                    Math.max(0, log.getDurablePosition() - table.getGenerationCapacity() * MAX_BYTES_PER_ENTRY));
+        while (!cursor.equals(table.getEndCursor())) {
+            cursor = appendPage(cursor);
+            Map.Entry<Long, Long> oldestLive = startPositionsByEpoch.ceilingEntry(cursor.epoch() - 1);
+            if (startPositionsByEpoch.firstKey() < oldestLive.getKey()) {
+                startPositionsByEpoch.headMap(oldestLive.getKey()).clear();
+                log.awaitDurable(() -> log.deleteBefore(oldestLive.getValue()));
+            }
         }
     }
 
@@ -62,27 +89,34 @@ final class FingerprintLog {
         if (!isRewriting && position >= log.getStartPosition()) {
             isRewriting = true;
             log.closeSegment(position);
-            rewritePage(0, log.getEndPosition());
+            rewritePage(FingerprintTable.Cursor.START, log.getEndPosition());
         }
     }
 
-    private void rewritePage(long sequence, long startPosition) {
-        FingerprintTable.Page page = table.readPage(sequence, Long.MAX_VALUE, FingerprintMessage.MAX_PAGE_ENTRIES);
-        boolean isLast = page.endSequence() == table.getEndSequence();
-        appendPage(page);
+    private void rewritePage(FingerprintTable.Cursor startCursor, long startPosition) {
+        FingerprintTable.Cursor endCursor = appendPage(startCursor);
+        boolean isLast = endCursor.equals(table.getEndCursor());
         log.awaitDurable(() -> {
             if (isLast) {
                 log.deleteBefore(startPosition);
                 isRewriting = false;
             } else {
-                rewritePage(page.endSequence(), startPosition);
+                rewritePage(endCursor, startPosition);
             }
         });
     }
 
-    private void appendPage(FingerprintTable.Page page) {
-        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+    private FingerprintTable.Cursor appendPage(FingerprintTable.Cursor startCursor) {
+        FingerprintTable.Page page = table.readPage(startCursor, false, FingerprintMessage.MAX_PAGE_ENTRIES);
+        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarint(page.epoch());
         FingerprintMessage.writePage(writer, page.keysAndValues());
-        log.append(writer.toByteArray());
+        recordPosition(page.epoch(), log.append(writer.toByteArray()));
+        return page.endCursor();
+    }
+
+    private void recordPosition(long epoch, long position) {
+        if (startPositionsByEpoch.ceilingKey(epoch) == null) {
+            startPositionsByEpoch.put(epoch, position);
+        }
     }
 }

@@ -10,7 +10,7 @@ import org.signonce.protocol.codec.Encodable;
  * New entries of a gateway's {@link RecentSpends}.
  *
  * @param incarnation identifies the sending process; a new one has lost its tables
- * @param pages the keys and values of each table
+ * @param pages the keys and values of each table. Since 0.4.0, a last page holds the index and the epoch of each.
  */
 record FingerprintMessage(int memberIndex, long incarnation, List<long[]> pages) implements Encodable {
     static final int MAX_PAGE_ENTRIES = 8192;
@@ -34,7 +34,14 @@ record FingerprintMessage(int memberIndex, long incarnation, List<long[]> pages)
     }
 
     static long[] readPage(ByteReader reader) {
-        long[] page = new long[2 * reader.readBoundedInt("entry count", MAX_PAGE_ENTRIES)];
+        return readPage(reader, MAX_PAGE_ENTRIES);
+    }
+
+    static long[] readPage(ByteReader reader, int maxEntryCount) {
+        long[] page = new long
+                [2
+                        * reader.readBoundedInt(
+                                "entry count", Math.min(maxEntryCount, reader.getRemaining() / (2 * Long.BYTES)))];
         Arrays.setAll(page, _ -> reader.readLong());
         return page;
     }

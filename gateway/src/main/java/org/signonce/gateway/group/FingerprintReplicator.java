@@ -1,12 +1,11 @@
 package org.signonce.gateway.group;
 
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
@@ -15,7 +14,7 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
-/** Streams the entries of some tables to the peers, in the background. A peer that restarts gets all of them again. */
+/** Streams the new local entries of some tables to the peers, in the background. {@link FingerprintCopier} fetches the earlier ones. */
 final class FingerprintReplicator {
     private static final Method<FingerprintMessage, Empty> SHARE = new Method<>(
             417,
@@ -27,19 +26,25 @@ final class FingerprintReplicator {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final long KEEPALIVE_INTERVAL_MILLIS = 400;
+    private static final long MIN_SILENCE_MILLIS = 1_000;
+
     private final Environment environment;
     private final GroupMembership membership;
     private final List<FingerprintTable> tables;
     private final long incarnation;
-    private final Map<Integer, PeerStream> streamsByMember = new TreeMap<>();
-    private final Map<Integer, Long> incarnationsByMember = new HashMap<>();
+    private final List<PeerStream> streams;
+
+    /** The peers that have not answered since all of them fell silent together. */
+    private final Set<PeerStream> missingPeers = new HashSet<>();
 
     FingerprintReplicator(Environment environment, GroupMembership membership, List<FingerprintTable> tables) {
         this.environment = environment;
         this.membership = membership;
         this.tables = tables;
         this.incarnation = environment.getRandom().nextLong();
-        membership.listPeerIndexes().forEach(member -> streamsByMember.put(member, new PeerStream(member)));
+        this.streams =
+                membership.listPeerIndexes().stream().map(PeerStream::new).toList();
     }
 
     void start() {
@@ -52,7 +57,24 @@ final class FingerprintReplicator {
 
     /** Sends the new entries now, to each peer that has no call in flight. */
     void sendEntries() {
-        streamsByMember.values().forEach(PeerStream::sendPages);
+        streams.forEach(PeerStream::sendPages);
+    }
+
+    /** Returns whether the peers may have accepted payments without this gateway, and one of them has not answered since. */
+    boolean mayHaveBeenIsolated() {
+        detectIsolation();
+        return !missingPeers.isEmpty();
+    }
+
+    /** A peer that answered for longer than the others has streamed what it accepted with them. */
+    private void detectIsolation() {
+        LongSummaryStatistics answerMillis =
+                streams.stream().mapToLong(stream -> stream.lastAnswerMillis).summaryStatistics();
+        if (!streams.isEmpty()
+                && environment.getMonotonicMillis() - answerMillis.getMax() > MIN_SILENCE_MILLIS
+                && answerMillis.getMax() - answerMillis.getMin() < MIN_SILENCE_MILLIS) {
+            missingPeers.addAll(streams);
+        }
     }
 
     private void sendPeriodically() {
@@ -61,25 +83,23 @@ final class FingerprintReplicator {
     }
 
     private void handleMessage(FingerprintMessage message) {
-        for (int table = 0; table < Math.min(tables.size(), message.pages().size()); table++) {
-            tables.get(table).addPage(message.pages().get(table));
-        }
-        int member = message.memberIndex();
-        if (streamsByMember.containsKey(member)
-                && !Objects.equals(incarnationsByMember.put(member, message.incarnation()), message.incarnation())) {
-            PeerStream stream = new PeerStream(member);
-            streamsByMember.put(member, stream);
-            stream.sendPages();
+        List<long[]> pages = message.pages();
+        long[] epochs = pages.size() > tables.size() ? pages.getLast() : new long[0];
+        for (int table = 0; table < Math.min(tables.size(), pages.size()); table++) {
+            if (2 * table < epochs.length) {
+                tables.get(table).mergePage(epochs[2 * table + 1], pages.get(table), FingerprintTable.Source.STREAM);
+            } else {
+                tables.get(table).putAllIfAbsent(pages.get(table));
+            }
         }
     }
 
-    /** What one process of a peer has received. Newer entries of other gateways reach it from them. */
+    /** What one peer has received. */
     private final class PeerStream {
         private final int member;
-        private final long[] nextSequences = new long[tables.size()];
-        private final long[] localOnlySequences =
-                tables.stream().mapToLong(FingerprintTable::getEndSequence).toArray();
-        private boolean isAcknowledged;
+        private List<FingerprintTable.Cursor> cursors =
+                tables.stream().map(FingerprintTable::getEndCursor).toList();
+        private long lastAnswerMillis = environment.getMonotonicMillis() - KEEPALIVE_INTERVAL_MILLIS;
         private boolean isBusy;
 
         PeerStream(int member) {
@@ -87,41 +107,54 @@ final class FingerprintReplicator {
         }
 
         void sendPages() {
-            if (isBusy || streamsByMember.get(member) != this) {
+            if (isBusy) {
                 return;
             }
             List<FingerprintTable.Page> pages = IntStream.range(0, tables.size())
-                    .mapToObj(table -> tables.get(table)
-                            .readPage(
-                                    nextSequences[table],
-                                    localOnlySequences[table],
-                                    FingerprintMessage.MAX_PAGE_ENTRIES))
+                    .mapToObj(table ->
+                            tables.get(table).readPage(cursors.get(table), true, FingerprintMessage.MAX_PAGE_ENTRIES))
                     .toList();
-            List<long[]> entries =
-                    pages.stream().map(FingerprintTable.Page::keysAndValues).toList();
-            int maxLength = entries.stream().mapToInt(page -> page.length).max().orElseThrow();
-            if (maxLength == 0 && isAcknowledged) {
+            int maxLength = pages.stream()
+                    .mapToInt(page -> page.keysAndValues().length)
+                    .max()
+                    .orElseThrow();
+            if (maxLength == 0 && environment.getMonotonicMillis() - lastAnswerMillis < KEEPALIVE_INTERVAL_MILLIS) {
                 advance(pages);
                 return;
             }
             isBusy = true;
-            FingerprintMessage message = new FingerprintMessage(membership.ownIndex(), incarnation, entries);
-            environment.getNetwork().call(membership.members().get(member), SHARE, message, CALL_TIMEOUT, result -> {
-                if (result instanceof CallResult.Success) {
-                    advance(pages);
-                    isAcknowledged = true;
-                    isBusy = false;
-                    if (maxLength == 2 * FingerprintMessage.MAX_PAGE_ENTRIES) {
-                        sendPages();
-                    }
-                } else {
-                    environment.schedule(RETRY_DELAY, () -> isBusy = false);
-                }
-            });
+            environment
+                    .getNetwork()
+                    .call(membership.members().get(member), SHARE, createMessage(pages), CALL_TIMEOUT, result -> {
+                        if (result instanceof CallResult.Success) {
+                            advance(pages);
+                            detectIsolation();
+                            missingPeers.remove(this);
+                            lastAnswerMillis = environment.getMonotonicMillis();
+                            isBusy = false;
+                            if (maxLength == 2 * FingerprintMessage.MAX_PAGE_ENTRIES) {
+                                sendPages();
+                            }
+                        } else {
+                            environment.schedule(RETRY_DELAY, () -> isBusy = false);
+                        }
+                    });
         }
 
         private void advance(List<FingerprintTable.Page> pages) {
-            Arrays.setAll(nextSequences, table -> pages.get(table).endSequence());
+            cursors = pages.stream().map(FingerprintTable.Page::endCursor).toList();
+        }
+
+        private FingerprintMessage createMessage(List<FingerprintTable.Page> pages) {
+            List<long[]> encodedPages = new ArrayList<>();
+            long[] epochs = new long[2 * pages.size()];
+            for (int table = 0; table < pages.size(); table++) {
+                encodedPages.add(pages.get(table).keysAndValues());
+                epochs[2 * table] = table;
+                epochs[2 * table + 1] = pages.get(table).epoch();
+            }
+            encodedPages.add(epochs);
+            return new FingerprintMessage(membership.ownIndex(), incarnation, encodedPages);
         }
     }
 }

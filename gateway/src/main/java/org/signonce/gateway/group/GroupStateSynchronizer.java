@@ -1,14 +1,17 @@
 package org.signonce.gateway.group;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CommitteeRegistry;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
@@ -25,6 +28,9 @@ import org.signonce.runtime.rpc.Endpoint;
  * </ul>
  *
  * A new disk counts as a state that is lacking.
+ *
+ * <p>A conviction takes effect before it reaches the ledger, and a rolled-back disk looks intact. So while a peer is down, the
+ * gateway also reads the feed of one watchtower of each group, or those of all unless a peer has run since all members met.
  */
 public final class GroupStateSynchronizer {
     private static final Method<GroupState, GroupState> EXCHANGE = new Method<>(
@@ -37,6 +43,8 @@ public final class GroupStateSynchronizer {
 
     private final Environment environment;
     private final NetworkId networkId;
+    private final List<NetworkDirectory.WatchtowerGroup> watchtowerGroups;
+    private final BooleanSupplier isGroupContinuous;
     private final GroupMembership membership;
     private final CommitteeRegistry registry;
     private final MerchantRegistry merchants;
@@ -68,14 +76,18 @@ public final class GroupStateSynchronizer {
         }
     }
 
+    /** {@code isGroupContinuous} supplies {@link RecentSpends#isComplete}. */
     public GroupStateSynchronizer(
             Environment environment,
-            NetworkId networkId,
+            NetworkDirectory directory,
             GroupMembership membership,
             CommitteeRegistry registry,
-            MerchantRegistry merchants) {
+            MerchantRegistry merchants,
+            BooleanSupplier isGroupContinuous) {
         this.environment = environment;
-        this.networkId = networkId;
+        this.networkId = directory.parameters().networkId();
+        this.watchtowerGroups = directory.watchtowerGroups();
+        this.isGroupContinuous = isGroupContinuous;
         this.membership = membership;
         this.registry = registry;
         this.merchants = merchants;
@@ -103,6 +115,9 @@ public final class GroupStateSynchronizer {
 
     /** Returns whether this gateway knows what it and its group had stored, and so may accept payments. */
     public boolean isSynchronized() {
+        if (!isSynchronized) {
+            updateSynchronization();
+        }
         return isSynchronized;
     }
 
@@ -152,7 +167,7 @@ public final class GroupStateSynchronizer {
         int failedCount = countPeers(Contact.FAILED);
         if (isSynchronized
                 || countPeers(Contact.NONE) > 0
-                || (failedCount > 0 && failedCount == peersByMember.size())) {
+                || (failedCount > 0 && (failedCount == peersByMember.size() || !hasReadWatchtowers()))) {
             return;
         }
         boolean hasSynchronizedState = isDiskSynchronized || countPeers(Contact.SYNCHRONIZED_STATE) > 0;
@@ -163,6 +178,13 @@ public final class GroupStateSynchronizer {
             isDiskSynchronized = true;
             recordChange();
         }
+    }
+
+    private boolean hasReadWatchtowers() {
+        return watchtowerGroups.stream()
+                .allMatch(group -> isGroupContinuous.getAsBoolean()
+                        ? group.members().stream().anyMatch(registry::hasReadFeed)
+                        : group.members().stream().allMatch(registry::hasReadFeed));
     }
 
     private int countPeers(Contact contact) {

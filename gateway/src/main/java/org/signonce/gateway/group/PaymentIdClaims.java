@@ -1,5 +1,7 @@
 package org.signonce.gateway.group;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -15,6 +17,23 @@ public record PaymentIdClaims(long[] keysAndValues) implements Encodable {
 
     public static PaymentIdClaims readFrom(ByteReader reader) {
         return new PaymentIdClaims(FingerprintMessage.readPage(reader));
+    }
+
+    public PaymentIdClaims concatenateWith(PaymentIdClaims other) {
+        return new PaymentIdClaims(LongStream.concat(Arrays.stream(keysAndValues), Arrays.stream(other.keysAndValues))
+                .toArray());
+    }
+
+    int getCount() {
+        return keysAndValues.length / 2;
+    }
+
+    long getKey(int index) {
+        return keysAndValues[2 * index];
+    }
+
+    long getValue(int index) {
+        return keysAndValues[2 * index + 1];
     }
 
     public boolean isEmpty() {

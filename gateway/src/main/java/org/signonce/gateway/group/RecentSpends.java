@@ -9,21 +9,25 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.storage.Storage;
 
 /**
  * What the gateways of a group have recently done with spends: the payment IDs that they charged, the reversals that they
  * submitted and the claims that they saw. It holds 64-bit fingerprints in memory, which reach the peers within about
  * 100 ms and which a restarted gateway gets back from them.
  *
- * <p>Each gateway assigns a payment ID to one spend, and an acceptance needs the assignment on two: its claim travels with
- * the outbox record. So two spends of one payment ID cannot both be accepted in a group of three. See journal/duplicate-payment-ids.md.
+ * <p>Each gateway durably assigns a payment ID to one spend, and an acceptance needs the assignment on two: its claim travels with
+ * the outbox record. So two spends of one payment ID cannot both be accepted in a group of three. The third gateway may have assigned
+ * another spend, so a refusal needs the {@link SpendInspector}. See journal/duplicate-payment-ids.md.
  */
 public final class RecentSpends {
     private static final String PAYMENT_ID_LOG_NAME = "payment-ids";
-    /** Twice this many take 24 MB. */
-    private static final int MIN_PAYMENT_IDS = 1 << 19;
+    /** Twice this many take 24 MB. The distance to 2^19 is for the entries that reach a generation after its end. */
+    private static final int MIN_PAYMENT_IDS = 505_000;
 
-    private static final int MIN_EVENTS = 1 << 16;
+    private static final int MIN_TRANSFERS = 1 << 17;
+
+    private static final int MIN_EVENTS = 1 << 17;
 
     /** Exceeds the time in which an entry reaches the peers. */
     private static final Duration CLAIM_ELECTION_DELAY = Duration.ofSeconds(1);
@@ -31,12 +35,19 @@ public final class RecentSpends {
     /** The event of a reversal. That of a claim is the index of the member that saw it. */
     private static final int REVERSAL_EVENT = -1;
 
+    private static final int REVERSAL_RECEIPT_EVENT = -2;
+
     private final Environment environment;
     private final GroupMembership membership;
     private final long seed;
     private final FingerprintTable spendsByPaymentId = new FingerprintTable(MIN_PAYMENT_IDS);
     private final FingerprintTable events = new FingerprintTable(MIN_EVENTS);
+
+    /** The stored spends that pay no merchant. The key of such a claim equals its value. */
+    private final FingerprintTable transfers = new FingerprintTable(MIN_TRANSFERS);
+
     private final FingerprintReplicator replicator;
+    private final FingerprintCopier copier;
     private final FingerprintLog paymentIdLog;
 
     /** {@code seed} is secret and equal in the group, so that no client can choose colliding fingerprints. */
@@ -44,13 +55,34 @@ public final class RecentSpends {
         this.environment = environment;
         this.membership = membership;
         this.seed = seed;
+        Storage storage = environment.getStorage();
+        if (!storage.listLogs().contains(PAYMENT_ID_LOG_NAME)) {
+            FingerprintCopier.initialize(storage);
+        }
         this.paymentIdLog = new FingerprintLog(environment, networkId, PAYMENT_ID_LOG_NAME, spendsByPaymentId);
         this.replicator = new FingerprintReplicator(environment, membership, List.of(spendsByPaymentId, events));
+        this.copier = new FingerprintCopier(
+                environment,
+                membership.listPeers(),
+                List.of(spendsByPaymentId, events),
+                paymentIdLog,
+                replicator::mayHaveBeenIsolated);
     }
 
     public void start() {
         replicator.start();
+        copier.start();
         paymentIdLog.writePeriodically();
+    }
+
+    /** Until this returns true, the gateway must assign no payment ID. */
+    public boolean isLoaded() {
+        return copier.isLoaded();
+    }
+
+    /** Returns false while a member that has been down since the whole group stopped may be the only holder of a payment ID. */
+    public boolean isComplete() {
+        return copier.isComplete();
     }
 
     public void flushPaymentIds(Runnable onDurable) {
@@ -63,36 +95,52 @@ public final class RecentSpends {
         }
     }
 
-    /** Returns whether another spend to the same payee has been charged for the payment ID of {@code spend}. */
+    /** Returns whether this gateway cannot assign the payment ID of {@code spend} to it. */
     public boolean isPaymentIdTaken(Spend spend) {
-        long chargedSpend = spendsByPaymentId.get(computePaymentKey(spend));
-        return chargedSpend != FingerprintTable.ABSENT && chargedSpend != computeSpendValue(spend);
+        long value = computeSpendValue(spend);
+        long assignedValue = getAssignment(computeClaimKey(spend), value);
+        return assignedValue != FingerprintTable.ABSENT && assignedValue != value;
     }
 
     /** Returns whether a gateway of the group is known to have put the certificate of {@code spend} into its outbox. */
     public boolean isCharged(Spend spend) {
-        return spendsByPaymentId.get(computePaymentKey(spend)) == computeSpendValue(spend);
+        long value = computeSpendValue(spend);
+        return getAssignment(computeClaimKey(spend), value) == value;
+    }
+
+    /** Assigns the payment ID of {@code spend} to it, and returns false if it is taken. */
+    public boolean tryAssignPaymentId(Spend spend) {
+        long key = computeClaimKey(spend);
+        long value = computeSpendValue(spend);
+        return selectTable(key, value).putIfAbsent(key, value) == value;
+    }
+
+    /** Returns the value that this gateway has for the key of a claim. */
+    long getAssignment(long key, long claimedValue) {
+        return selectTable(key, claimedValue).get(key);
+    }
+
+    /** Requires that a majority of the group has assigned {@code value}. */
+    void replaceAssignment(long key, long value) {
+        spendsByPaymentId.replaceValue(key, value);
     }
 
     public PaymentIdClaims createClaims(List<Spend> spends) {
         long[] keysAndValues = new long[2 * spends.size()];
         for (int index = 0; index < spends.size(); index++) {
-            keysAndValues[2 * index] = computePaymentKey(spends.get(index));
+            keysAndValues[2 * index] = computeClaimKey(spends.get(index));
             keysAndValues[2 * index + 1] = computeSpendValue(spends.get(index));
         }
         return new PaymentIdClaims(keysAndValues);
     }
 
-    /**
-     * Assigns each free payment ID of {@code claims}, and returns the existing assignments that contradict the others.
-     *
-     * @param isLocal false for claims that a peer has sent
-     */
-    public PaymentIdClaims assignPaymentIds(PaymentIdClaims claims, boolean isLocal) {
+    /** Assigns each free payment ID of {@code claims}, and returns the existing assignments that contradict the others. */
+    public PaymentIdClaims assignPaymentIds(PaymentIdClaims claims) {
         long[] claimed = claims.keysAndValues();
         LongStream.Builder conflicts = LongStream.builder();
         for (int index = 0; index < claimed.length; index += 2) {
-            long assignedSpend = spendsByPaymentId.putIfAbsent(claimed[index], claimed[index + 1], isLocal);
+            long assignedSpend =
+                    selectTable(claimed[index], claimed[index + 1]).putIfAbsent(claimed[index], claimed[index + 1]);
             if (assignedSpend != claimed[index + 1]) {
                 conflicts.add(claimed[index]).add(assignedSpend);
             }
@@ -103,10 +151,10 @@ public final class RecentSpends {
     /** Returns whether {@code assignments} gives the payment ID of {@code spend} to another spend. */
     public boolean isContradicted(Spend spend, PaymentIdClaims assignments) {
         long[] assigned = assignments.keysAndValues();
-        long key = computePaymentKey(spend);
+        long key = computeClaimKey(spend);
         for (int index = 0; index < assigned.length; index += 2) {
-            if (assigned[index] == key) {
-                return assigned[index + 1] != computeSpendValue(spend);
+            if (assigned[index] == key && assigned[index + 1] != computeSpendValue(spend)) {
+                return true;
             }
         }
         return false;
@@ -117,6 +165,16 @@ public final class RecentSpends {
         replicator.sendEntries();
     }
 
+    /** Notes that the ledger holds the reversals of {@code spends}. */
+    public void addReversalReceipts(List<Spend> spends) {
+        spends.forEach(spend -> addEvent(spend.id(), REVERSAL_RECEIPT_EVENT));
+    }
+
+    public boolean hasReversalReceipt(Spend spend) {
+        return hasEvent(spend.id(), REVERSAL_RECEIPT_EVENT);
+    }
+
+    /** Returns whether the reversal of {@code spend} has been submitted. The ledger may never get it. */
     public boolean isReversed(Spend spend) {
         return hasEvent(spend.id(), REVERSAL_EVENT);
     }
@@ -141,11 +199,19 @@ public final class RecentSpends {
     }
 
     private void addEvent(Hash spendId, int event) {
-        events.putIfAbsent(mix(mix(seed, spendId.word0()), event), spendId.word1() | 1, true);
+        events.putIfAbsent(mix(mix(seed, spendId.word0()), event), spendId.word1() | 1);
     }
 
     private boolean hasEvent(Hash spendId, int event) {
         return events.get(mix(mix(seed, spendId.word0()), event)) == (spendId.word1() | 1);
+    }
+
+    private FingerprintTable selectTable(long key, long claimedValue) {
+        return key == claimedValue ? transfers : spendsByPaymentId;
+    }
+
+    private long computeClaimKey(Spend spend) {
+        return spend.isMerchantPayment() ? computePaymentKey(spend) : computeSpendValue(spend);
     }
 
     private long computePaymentKey(Spend spend) {

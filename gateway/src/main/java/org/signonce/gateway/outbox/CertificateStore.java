@@ -20,11 +20,24 @@ import org.signonce.runtime.directory.NetworkDirectory;
 
 /** Writes certificates to the certificate outbox, as one bundle per ledger partition. */
 public final class CertificateStore {
+    /** A younger outbox entry is in {@link RecentSpends}. */
+    private static final long MAX_REMEMBERED_BACKLOG_MILLIS = 1_000;
+
     private final Environment environment;
     private final NetworkDirectory directory;
     private final Outbox outbox;
     private final LedgerTimeBound timeBound;
     private final RecentSpends recentSpends;
+
+    /** What has become of a certificate. */
+    public enum Result {
+        /** It is on the disks of two gateways. */
+        DURABLE,
+        /** It may be settled, and may be lost. */
+        UNCERTAIN,
+        /** Every peer has assigned its payment ID otherwise, and no outbox holds it. */
+        DISCARDED
+    }
 
     public CertificateStore(
             Environment environment,
@@ -41,15 +54,14 @@ public final class CertificateStore {
 
     /**
      * Stores the certificates of {@code requests}. For each bundle, {@code callback}
-     * receives its requests and whether it became durable on two gateways.
+     * receives its requests and their result.
      *
-     * @param claimsPaymentId selects the requests that need their payment ID on those two gateways. If another spend has
-     *     it, the certificate is discarded and reported as not durable.
+     * @param claimsPaymentId selects the requests that need their payment ID on two gateways. This one must have assigned it.
      */
     public <T extends CertificateRequest> void storeCertificates(
             List<CollectionResult.Certified<T>> requests,
             Predicate<T> claimsPaymentId,
-            BiConsumer<List<T>, Boolean> callback) {
+            BiConsumer<List<T>, Result> callback) {
         Map<Integer, List<CollectionResult.Certified<T>>> requestsByPartition = new TreeMap<>();
         for (CollectionResult.Certified<T> request : requests) {
             int partition = directory.getLedgerPartitionIndex(
@@ -65,7 +77,7 @@ public final class CertificateStore {
             int partition,
             List<CollectionResult.Certified<T>> results,
             Predicate<T> claimsPaymentId,
-            BiConsumer<List<T>, Boolean> callback) {
+            BiConsumer<List<T>, Result> callback) {
         List<T> bundled = new ArrayList<>(results.size());
         List<Certificate> certificates = new ArrayList<>(results.size());
         List<Spend> claimingSpends = new ArrayList<>(results.size());
@@ -79,7 +91,7 @@ public final class CertificateStore {
         PaymentIdClaims claims = recentSpends.createClaims(claimingSpends);
         Consumer<WriteResult> onWritten = written -> {
             if (written.conflicts().isEmpty()) {
-                callback.accept(bundled, written.isDurable());
+                callback.accept(bundled, written.isDurable() ? Result.DURABLE : Result.UNCERTAIN);
                 return;
             }
             List<T> duplicates = new ArrayList<>();
@@ -92,7 +104,7 @@ public final class CertificateStore {
                     remaining.add(result);
                 }
             }
-            callback.accept(duplicates, false);
+            callback.accept(duplicates, written.mayHaveCopy() ? Result.UNCERTAIN : Result.DISCARDED);
             if (!remaining.isEmpty()) {
                 storeBundle(partition, remaining, claimsPaymentId, callback);
             }
@@ -110,6 +122,11 @@ public final class CertificateStore {
     /** Returns how long the oldest certificate has waited for the ledger's receipt. */
     public long getBacklogAgeMillis() {
         return outbox.getBacklogAgeMillis(getTimeBoundMillis());
+    }
+
+    /** Returns whether this gateway may hold, or may have lost, an unsettled certificate that {@link RecentSpends} does not know. */
+    public boolean hasBacklog() {
+        return !outbox.isRebuilt() || getBacklogAgeMillis() > MAX_REMEMBERED_BACKLOG_MILLIS;
     }
 
     private long getTimeBoundMillis() {

@@ -31,6 +31,7 @@ import org.signonce.runtime.storage.Storage;
  */
 public final class Outbox {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
+    private static final String COPYING_MESSAGE = "the gateway is copying the payment IDs";
 
     private final Environment environment;
     private final OutboxKind kind;
@@ -134,7 +135,8 @@ public final class Outbox {
         replica.resetContactTimes();
         Network network = environment.getNetwork();
         network.register(
-                kind.createReplicateMethod(), (_, record, responder) -> storeCopy(record, responder, Empty.INSTANCE));
+                kind.createReplicateMethod(),
+                (_, record, responder) -> storeCopy(record, PaymentIdClaims.NONE, responder, Empty.INSTANCE));
         if (kind == OutboxKind.CERTIFICATES) {
             network.register(
                     ClaimingRecord.REPLICATE, (_, request, responder) -> handleClaimingRecord(request, responder));
@@ -163,8 +165,8 @@ public final class Outbox {
     }
 
     /**
-     * Stores a record for the processor, which gets it after the write, durable or not, unless a gateway contradicts {@code
-     * claims}. This gateway assigns the payment IDs last, so that a second spend of an accepted ID changes no assignment.
+     * Stores a record for the processor, which gets it after the write, durable or not, unless the peers contradict {@code
+     * claims}. This gateway must have assigned their payment IDs, so that a peer stores only what has a majority.
      */
     void append(
             int route, long timeBoundMillis, byte[] payload, PaymentIdClaims claims, Consumer<WriteResult> callback) {
@@ -174,21 +176,38 @@ public final class Outbox {
         if (isSpilled && ownSpilledCount++ == 0) {
             minSpilledSequence = record.sequence();
         }
-        store.awaitDurable(replicator.replicate(record, claims, result -> {
-            recentSpends.assignPaymentIds(result.conflicts(), false);
-            PaymentIdClaims conflicts =
-                    result.conflicts().isEmpty() ? recentSpends.assignPaymentIds(claims, true) : result.conflicts();
-            if (conflicts.isEmpty()) {
+        long exportCount = store.getExportCount();
+        Runnable onDurable = replicator.replicate(record, claims, result -> {
+            if (result.conflicts().isEmpty()) {
                 store.commit(entry);
                 callback.accept(result);
                 if (!isSpilled) {
                     getProcessor().processEntry(entry);
                 }
             } else {
-                ownSpilledCount -= store.discard(entry) && isSpilled ? 1 : 0;
-                store.awaitDurable(() -> callback.accept(new WriteResult(false, conflicts)));
+                boolean isDiscarded = store.discard(entry);
+                ownSpilledCount -= isDiscarded && isSpilled ? 1 : 0;
+                boolean mayHaveCopy = result.mayHaveCopy() || !isDiscarded || store.getExportCount() != exportCount;
+                store.awaitDurable(() -> callback.accept(new WriteResult(false, result.conflicts(), mayHaveCopy)));
             }
-        }));
+        });
+        awaitDurable(claims, onDurable);
+    }
+
+    /** Waits for the log and, if there are claims, for their payment IDs. Both writes run in parallel. */
+    private void awaitDurable(PaymentIdClaims claims, Runnable onDurable) {
+        if (claims.isEmpty()) {
+            store.awaitDurable(onDurable);
+            return;
+        }
+        int[] remainingCount = {2};
+        Runnable onWritten = () -> {
+            if (--remainingCount[0] == 0) {
+                onDurable.run();
+            }
+        };
+        recentSpends.flushPaymentIds(onWritten);
+        store.awaitDurable(onWritten);
     }
 
     /** Passes the payload of an unreleased entry to {@code callback}, possibly inside this call. */
@@ -264,15 +283,19 @@ public final class Outbox {
     }
 
     private void handleClaimingRecord(ClaimingRecord request, Responder<PaymentIdClaims> responder) {
-        PaymentIdClaims conflicts = recentSpends.assignPaymentIds(request.claims(), false);
+        if (isCopyingPaymentIds()) {
+            responder.fail(ErrorCode.UNAVAILABLE, COPYING_MESSAGE);
+            return;
+        }
+        PaymentIdClaims conflicts = recentSpends.assignPaymentIds(request.claims());
         if (conflicts.isEmpty()) {
-            storeCopy(request.record(), responder, conflicts);
+            storeCopy(request.record(), request.claims(), responder, conflicts);
         } else {
             responder.respond(conflicts);
         }
     }
 
-    private <R> void storeCopy(OutboxRecord record, Responder<R> responder, R acknowledgment) {
+    private <R> void storeCopy(OutboxRecord record, PaymentIdClaims claims, Responder<R> responder, R acknowledgment) {
         replica.recordContact(record.incarnation());
         if (!store.contains(record.getId())) {
             if (!capacity.hasCapacity()) {
@@ -281,16 +304,22 @@ public final class Outbox {
             }
             store.appendCopy(record, OutboxEntry.Origin.REPLICATED);
         }
-        store.awaitDurable(() -> responder.respond(acknowledgment));
+        awaitDurable(claims, () -> responder.respond(acknowledgment));
     }
 
     private void handleHeartbeat(Heartbeat heartbeat, Responder<Empty> responder) {
         replica.handleHeartbeat(heartbeat);
-        if (capacity.hasCapacity()) {
+        if (isCopyingPaymentIds()) {
+            responder.fail(ErrorCode.UNAVAILABLE, COPYING_MESSAGE);
+        } else if (capacity.hasCapacity()) {
             responder.respond(Empty.INSTANCE);
         } else {
             responder.fail(ErrorCode.OVERLOADED, "the outbox is full");
         }
+    }
+
+    private boolean isCopyingPaymentIds() {
+        return kind == OutboxKind.CERTIFICATES && !recentSpends.isLoaded();
     }
 
     private Processor getProcessor() {

@@ -33,6 +33,9 @@ final class OutboxReplicator {
     private static final long ROUND_TRIP_TOLERANCE_MILLIS = 4;
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    /** After one peer has contradicted a claim, the other certificates of the record wait this long for the other peers. */
+    private static final long CONFLICT_WAIT_MILLIS = 100;
     /** A peer that was too slow for a record is not the first choice for this long. */
     private static final long DEMOTION_MILLIS = 1_000;
 
@@ -131,6 +134,8 @@ final class OutboxReplicator {
         private Cancellable hedgeTimer = Cancellable.NONE;
         private int outstandingWriteCount = 1;
         private final BitSet durableSites = new BitSet();
+        private PaymentIdClaims conflicts = PaymentIdClaims.NONE;
+        private int conflictingPeerCount;
         private boolean isDecided;
 
         Replication(OutboxRecord record, PaymentIdClaims claims, Consumer<WriteResult> callback) {
@@ -162,15 +167,32 @@ final class OutboxReplicator {
                 sendToUnaskedPeers();
             }
             if (durableSites.cardinality() >= requiredSiteCount || outstandingWriteCount == 0) {
-                decide(new WriteResult(durableSites.cardinality() >= requiredSiteCount, PaymentIdClaims.NONE));
+                decide();
             }
         }
 
-        private void decide(WriteResult result) {
+        /** The assignment of one peer is no majority, so another peer may still store the record. */
+        private void handleConflicts(Peer peer, PaymentIdClaims peerConflicts) {
+            conflicts = conflicts.concatenateWith(peerConflicts);
+            if (conflictingPeerCount++ == 0 && !isDecided) {
+                long roundTripMillis = peers.stream()
+                        .mapToLong(other -> other.roundTripMillis)
+                        .max()
+                        .orElseThrow();
+                hedgeTimer.cancel();
+                hedgeTimer =
+                        environment.schedule(Duration.ofMillis(roundTripMillis + CONFLICT_WAIT_MILLIS), this::decide);
+            }
+            finishWrite(peer.site, false);
+        }
+
+        private void decide() {
             if (!isDecided) {
                 isDecided = true;
                 hedgeTimer.cancel();
-                callback.accept(result);
+                boolean isDurable = durableSites.cardinality() >= requiredSiteCount;
+                callback.accept(new WriteResult(
+                        isDurable, isDurable ? PaymentIdClaims.NONE : conflicts, conflictingPeerCount < peers.size()));
             }
         }
 
@@ -187,11 +209,12 @@ final class OutboxReplicator {
             }
             ClaimingRecord request = new ClaimingRecord(record, claims);
             environment.getNetwork().call(peer.endpoint, ClaimingRecord.REPLICATE, request, CALL_TIMEOUT, result -> {
-                if (result instanceof CallResult.Success<PaymentIdClaims>(PaymentIdClaims conflicts)
-                        && !conflicts.isEmpty()) {
-                    decide(new WriteResult(false, conflicts));
+                if (result instanceof CallResult.Success<PaymentIdClaims>(PaymentIdClaims peerConflicts)
+                        && !peerConflicts.isEmpty()) {
+                    handleConflicts(peer, peerConflicts);
                 } else if (result instanceof CallResult.Failure<?> failure
-                        && failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                        && failure.code() == ErrorCode.UNKNOWN_METHOD
+                        && conflicts.isEmpty()) {
                     // The check is off until the peer is upgraded. The peer still gets the IDs in the background.
                     sendWithoutClaims(peer);
                 } else {

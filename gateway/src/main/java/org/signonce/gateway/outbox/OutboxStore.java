@@ -61,6 +61,7 @@ final class OutboxStore {
     private long spilledCount;
     private boolean isLoading;
     private int scanCount;
+    private long exportCount;
     private long cachedBytes;
     private long checkpointPosition;
 
@@ -210,6 +211,7 @@ final class OutboxStore {
             return;
         }
         scanLog(startPosition, scanned -> {
+            exportCount++;
             List<OutboxRecord> records = new ArrayList<>();
             for (RecordLog.Entry logged : scanned) {
                 if (isUnfinished(logged.position())
@@ -220,6 +222,11 @@ final class OutboxStore {
             long nextPosition = scanned.isEmpty() ? 0 : scanned.getLast().getNextPosition();
             callback.accept(new Page(records, nextPosition, nextPosition >= endPosition));
         });
+    }
+
+    /** Returns how many pages {@link #readUnfinishedRecords} has read. Each may include records that are discarded later. */
+    long getExportCount() {
+        return exportCount;
     }
 
     /** Returns true only if the record is in the log or finished. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CertificateRequest;
-import org.signonce.client.receiver.CollectionResult;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -16,9 +15,10 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
  * PaymentService} changes its state, and these are the legal transitions:
  *
  * <pre>
- * CHECKING_MERCHANT, the first state if the merchant is not known to have registered the reversal key, to
- *     QUEUED    the ledger says that it has
- *     RESOLVING the ledger says that it has not
+ * CHECKING_MERCHANT, the first state if the merchant is not known to have registered the reversal key, or if the
+ * payment ID must be fetched from the ledger, to
+ *     QUEUED    the ledger shows the key, and no other spend of the payment ID
+ *     RESOLVING the ledger shows otherwise
  *     FINISHED  the ledger does not answer before the deadline
  *
  * QUEUED, the first state otherwise, to
@@ -34,6 +34,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
  *
  * STORING to
  *     EXPIRED   the deadline passes; the outcome is PENDING
+ *     RESOLVING every peer has contradicted its payment ID, and no outbox holds the certificate
  *     FINISHED  the write has ended. The outcome can be ACCEPTED.
  *
  * RESOLVING to
@@ -65,7 +66,7 @@ final class PaymentAttempt implements CertificateRequest {
                 case CHECKING_MERCHANT -> next == QUEUED || next == RESOLVING || next == FINISHED;
                 case QUEUED -> next == VOTING || next == RESOLVING || next == FINISHED;
                 case VOTING -> next == STORING || next == RESOLVING || next == EXPIRED || next == FINISHED;
-                case STORING -> next == EXPIRED || next == FINISHED;
+                case STORING -> next == RESOLVING || next == EXPIRED || next == FINISHED;
                 case RESOLVING, EXPIRED -> next == FINISHED;
                 case FINISHED -> false;
             };
@@ -76,8 +77,7 @@ final class PaymentAttempt implements CertificateRequest {
     final AdmissionControl.Permit permit;
     final long deadlineMillis;
 
-    /** See {@link CollectionResult.Refused#isContradicted}. */
-    boolean isContradicted;
+    RetryResolver.Basis refusalBasis = RetryResolver.Basis.GATEWAY;
 
     /** Set by the {@link PaymentQueue} while the attempt counts against its window. */
     boolean occupiesWindow;

@@ -12,6 +12,7 @@ import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.group.EarlyReversals;
 import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
+import org.signonce.gateway.group.PaymentIdFetcher;
 import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.protocol.Certificate;
@@ -53,6 +54,7 @@ public final class PaymentService {
     private final EarlyReversals earlyReversals;
     private final MerchantRegistry merchants;
     private final GroupStateSynchronizer groupState;
+    private final PaymentIdFetcher paymentIds;
     private final RetryResolver retries;
     private final PaymentMetrics metrics;
     private final RecentConflicts conflicts = new RecentConflicts();
@@ -81,6 +83,7 @@ public final class PaymentService {
             EarlyReversals earlyReversals,
             MerchantRegistry merchants,
             GroupStateSynchronizer groupState,
+            PaymentIdFetcher paymentIds,
             RetryResolver retries) {
         this.environment = environment;
         this.config = config;
@@ -92,6 +95,7 @@ public final class PaymentService {
         this.earlyReversals = earlyReversals;
         this.merchants = merchants;
         this.groupState = groupState;
+        this.paymentIds = paymentIds;
         this.retries = retries;
         this.metrics = new PaymentMetrics(environment.getMetrics());
     }
@@ -103,18 +107,27 @@ public final class PaymentService {
     public void submitPayment(PaymentOrigin origin, PaymentRequest request, PaymentListener listener) {
 
         long nowMillis = environment.getMonotonicMillis();
-        Validation validation = authorizer.checkPayment(request);
-        if (validation instanceof Validation.Valid) {
-            validation = admitRequest(origin, request, listener, nowMillis);
-        }
+        Validation authorization = authorizer.checkPayment(request);
+        Validation validation = authorization instanceof Validation.Valid
+                ? admitRequest(origin, request, listener, nowMillis)
+                : authorization;
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
             Consumer<PaymentOutcome> deliver = outcome -> {
                 metrics.countOutcome(outcome);
                 listener.onOutcome(outcome);
             };
-            if (RetryResolver.mayBeRetry(request, refusal)) {
-                retries.resolveRefusal(
-                        request, refusal, false, getDeadlineMillis(request, origin.getArrivalMillis()), deliver);
+            Spend spend = request.payment().spend();
+            long deadlineMillis = getDeadlineMillis(request, origin.getArrivalMillis());
+            if (refusal == RefusalCode.UNKNOWN_COMMITTEE) {
+                receiver.getRegistry()
+                        .resolveUnknownCommittee(
+                                spend.committeeId(),
+                                Duration.ofMillis(Math.max(0, deadlineMillis - nowMillis) / 2),
+                                code -> deliver.accept(PaymentOutcome.ofRefusal(code)));
+            } else if (authorization instanceof Validation.Valid
+                    && !earlyReversals.containsSpend(spend)
+                    && retries.needsResolution(request, refusal)) {
+                retries.resolveRefusal(request, refusal, RetryResolver.Basis.GATEWAY, deadlineMillis, deliver);
             } else {
                 deliver.accept(PaymentOutcome.ofRefusal(refusal));
             }
@@ -123,7 +136,11 @@ public final class PaymentService {
 
     /** Returns false while every new payment is refused as unavailable. */
     public boolean isAdmitting() {
-        return !isStopping && groupState.isSynchronized() && earlyReversals.isLoaded() && certificates.isWritable();
+        return !isStopping
+                && groupState.isSynchronized()
+                && earlyReversals.isLoaded()
+                && recentSpends.isLoaded()
+                && certificates.isWritable();
     }
 
     /** Returns the share of their taps that terminals should take now. */
@@ -175,7 +192,7 @@ public final class PaymentService {
         if (committee instanceof Validation.Refused refused) {
             return refused;
         }
-        if (credential != null && recentSpends.isPaymentIdTaken(spend)) {
+        if (recentSpends.isPaymentIdTaken(spend)) {
             return Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
         }
         AdmissionControl.Permit permit = admission.tryAdmit(request, origin, nowMillis);
@@ -184,10 +201,13 @@ public final class PaymentService {
         }
         long deadlineMillis = getDeadlineMillis(request, origin.getArrivalMillis());
         boolean isMerchantKnown = credential == null || merchants.isRegistered(credential.merchant(), nowMillis);
-        PaymentAttempt attempt = new PaymentAttempt(permit, extraVotes, deadlineMillis, isMerchantKnown);
+        PaymentAttempt attempt = new PaymentAttempt(
+                permit, extraVotes, deadlineMillis, isMerchantKnown && !paymentIds.needsFetch(spend));
         attempt.tryAddListener(listener);
         attempts.add(attempt);
-        if (isMerchantKnown) {
+        if (isMerchantKnown && paymentIds.needsFetch(spend)) {
+            queueAfterPaymentIdCheck(attempt, nowMillis);
+        } else if (isMerchantKnown) {
             admission.queueAttempt(attempt, queueListener);
         } else {
             merchants.fetchRegistration(
@@ -214,13 +234,29 @@ public final class PaymentService {
     private void handleRegistration(PaymentAttempt attempt, MerchantRegistry.Registration registration) {
         long nowMillis = environment.getMonotonicMillis();
         switch (registration) {
-            case REGISTERED -> {
-                attempt.transitionToQueued();
-                admission.queueAttempt(attempt, queueListener);
-            }
+            case REGISTERED -> queueAfterPaymentIdCheck(attempt, nowMillis);
             case UNREGISTERED ->
                 finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED), nowMillis);
             case UNKNOWN -> finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.UNAVAILABLE), nowMillis);
+        }
+    }
+
+    private void queueAfterPaymentIdCheck(PaymentAttempt attempt, long nowMillis) {
+        Spend spend = attempt.getPayment().spend();
+        Consumer<Boolean> onFetched = isFetched -> {
+            if (isFetched && !recentSpends.isPaymentIdTaken(spend)) {
+                attempt.transitionToQueued();
+                admission.queueAttempt(attempt, queueListener);
+            } else {
+                RefusalCode refusal = isFetched ? RefusalCode.WRONG_PAYMENT_ID : RefusalCode.UNAVAILABLE;
+                finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), environment.getMonotonicMillis());
+            }
+        };
+        if (paymentIds.needsFetch(spend)) {
+            paymentIds.fetchPaymentId(
+                    spend, Duration.ofMillis(Math.max(0, attempt.deadlineMillis - nowMillis)), onFetched);
+        } else {
+            onFetched.accept(true);
         }
     }
 
@@ -260,7 +296,7 @@ public final class PaymentService {
             boolean isLate = attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis;
             switch (result) {
                 case CollectionResult.Refused<PaymentAttempt> refused -> {
-                    attempt.isContradicted = refused.isContradicted();
+                    attempt.refusalBasis = RetryResolver.Basis.of(refused);
                     finishAttempt(
                             attempt,
                             isLate ? attempt.getTimeoutOutcome() : PaymentOutcome.ofRefusal(refused.code()),
@@ -279,11 +315,10 @@ public final class PaymentService {
                 .map(CollectionResult::request)
                 .filter(attempt -> !attempt.hasCertificate())
                 .toList());
-        certificates.storeCertificates(
-                certified, attempt -> attempt.request.credential() != null, (stored, isDurable) -> {
-                    acceptStored(stored, isDurable);
-                    running.finishAttempts(stored);
-                });
+        certificates.storeCertificates(certified, _ -> true, (stored, result) -> {
+            acceptStored(stored, result);
+            running.finishAttempts(stored);
+        });
     }
 
     /** Moves a certified attempt to STORING, or refuses it if a condition has changed since its admission. */
@@ -293,8 +328,8 @@ public final class PaymentService {
         Validation validation = recentSpends.isReversed(spend)
                 ? Validation.ofRefusal(RefusalCode.REVERSED)
                 : timeCheck.validatePayment(attempt.getPayment());
-        if (validation instanceof Validation.Valid && attempt.request.credential() != null) {
-            validation = Validation.require(!recentSpends.isPaymentIdTaken(spend), RefusalCode.WRONG_PAYMENT_ID);
+        if (validation instanceof Validation.Valid) {
+            validation = Validation.require(recentSpends.tryAssignPaymentId(spend), RefusalCode.WRONG_PAYMENT_ID);
         }
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
             finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
@@ -305,18 +340,16 @@ public final class PaymentService {
         return true;
     }
 
-    private void acceptStored(List<PaymentAttempt> stored, boolean isDurable) {
+    /** An attempt whose certificate any outbox may hold is never refused. */
+    private void acceptStored(List<PaymentAttempt> stored, CertificateStore.Result result) {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
         for (PaymentAttempt attempt : stored) {
             PaymentOutcome outcome = PaymentOutcome.PENDING;
-            if (recentSpends.isReversed(attempt.getPayment().spend())) {
-                outcome = PaymentOutcome.ofRefusal(RefusalCode.REVERSED);
-            } else if (!isDurable
-                    && attempt.request.credential() != null
-                    && recentSpends.isPaymentIdTaken(attempt.getPayment().spend())) {
+            if (result == CertificateStore.Result.DISCARDED) {
                 outcome = PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
-            } else if (isDurable
+            } else if (result == CertificateStore.Result.DURABLE
+                    && !recentSpends.isReversed(attempt.getPayment().spend())
                     && receiver.checkFloors(attempt.getPayment().spend()) instanceof Validation.Valid
                     && timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Valid) {
                 outcome = attempt.getAcceptedOutcome();
@@ -331,13 +364,12 @@ public final class PaymentService {
         RefusalCode refusal = outcome.refusal();
         if (hasExpired) {
             attempt.transitionToFinished(outcome);
-        } else if (refusal != null && RetryResolver.mayBeRetry(attempt.request, refusal)) {
+        } else if (refusal != null && retries.needsResolution(attempt.request, refusal)) {
             attempt.transitionToResolving(nowMillis);
-            retries.resolveRefusal(
-                    attempt.request, refusal, attempt.isContradicted, attempt.deadlineMillis, resolved -> {
-                        attempt.transitionToFinished(resolved);
-                        deliverOutcome(attempt, environment.getMonotonicMillis());
-                    });
+            retries.resolveRefusal(attempt.request, refusal, attempt.refusalBasis, attempt.deadlineMillis, resolved -> {
+                attempt.transitionToFinished(resolved);
+                deliverOutcome(attempt, environment.getMonotonicMillis());
+            });
         } else {
             attempt.transitionToFinished(outcome);
             deliverOutcome(attempt, nowMillis);

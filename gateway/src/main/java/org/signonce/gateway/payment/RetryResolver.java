@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.receiver.CollectionResult;
+import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.group.RecentSpends;
+import org.signonce.gateway.group.SpendInspector;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
@@ -26,11 +28,12 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Asks the ledger whether a refused payment is the retry of an accepted one. Guarantors forget the IDs of old spends,
- * locks expire, operators are convicted, floors rise and merchants replace keys, and each of these refuses a retry.
+ * Decides whether a refusal is final. Guarantors forget the IDs of old spends, locks expire, operators lie or are convicted,
+ * floors rise and merchants replace keys, and each of these refuses the retry of an accepted payment.
  *
- * <p>A refusal is final only if the ledger holds no certificate and none can be on its way from this group, or if more than
- * n - k operators name another spend. Otherwise the outcome is {@code PENDING}.
+ * <p>A refusal is final only if the ledger holds no certificate and none can be on its way from this acquirer, or if more than
+ * n - k operators name another spend. That of a payment ID needs a majority of the group, and that of a reversed spend a durable
+ * record. Otherwise the outcome is {@code PENDING}.
  *
  * <p>A query is sent after its submission has arrived, so it shows every reversal that was answered before. See
  * journal/retries-of-accepted-payments.md.
@@ -41,26 +44,52 @@ public final class RetryResolver {
 
     private static final int MAX_LOOKUPS_PER_PARTITION = 1024;
 
-    /** A younger outbox entry is in {@link RecentSpends}, or its payment has not been answered yet. */
-    private static final long MAX_REMEMBERED_BACKLOG_MILLIS = 1_000;
+    /** Who has refused a payment. */
+    enum Basis {
+        /** This gateway, or at most n - k operators. */
+        GATEWAY,
+        /** More than n - k operators, with the same code. */
+        OPERATORS,
+        /** See {@link CollectionResult.Refused#isContradicted}. */
+        CONTRADICTION;
+
+        static Basis of(CollectionResult.Refused<?> refused) {
+            if (refused.isContradicted()) {
+                return CONTRADICTION;
+            }
+            return refused.isCodeCorroborated() ? OPERATORS : GATEWAY;
+        }
+    }
 
     private final Environment environment;
-    private final LongSupplier backlogAgeMillis;
+    private final Receiver receiver;
+    private final SpendInspector inspector;
     private final LedgerClient ledger;
     private final RecentSpends recentSpends;
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
 
     /** {@code ledger} must make one attempt per call. */
     public RetryResolver(
-            Environment environment, LedgerClient ledger, RecentSpends recentSpends, LongSupplier backlogAgeMillis) {
+            Environment environment,
+            LedgerClient ledger,
+            RecentSpends recentSpends,
+            SpendInspector inspector,
+            Receiver receiver) {
         this.environment = environment;
-        this.backlogAgeMillis = backlogAgeMillis;
+        this.receiver = receiver;
+        this.inspector = inspector;
         this.ledger = ledger;
         this.recentSpends = recentSpends;
     }
 
     /** A wallet that asks for the certificate of its transfer follows the ledger itself. */
-    static boolean mayBeRetry(PaymentRequest request, @Nullable RefusalCode refusal) {
+    boolean needsResolution(PaymentRequest request, RefusalCode refusal) {
+        if (refusal == RefusalCode.REVERSED) {
+            return !recentSpends.hasReversalReceipt(request.payment().spend());
+        }
+        if (refusal == RefusalCode.WRONG_PAYMENT_ID) {
+            return true;
+        }
         return (refusal == RefusalCode.CONFLICT
                         || refusal == RefusalCode.LOCK_EXPIRED
                         || refusal == RefusalCode.INSUFFICIENT_VOTES
@@ -71,18 +100,16 @@ public final class RetryResolver {
     /**
      * Passes the outcome of an authorized {@code request} to {@code callback} once, possibly inside this call. The wait
      * for the ledger takes at most half of the time until {@code deadlineMillis}, so that a refusal arrives in time.
-     *
-     * @param isContradicted whether more than n - k operators have named another spend
      */
     void resolveRefusal(
             PaymentRequest request,
             RefusalCode refusal,
-            boolean isContradicted,
+            Basis basis,
             long deadlineMillis,
             Consumer<PaymentOutcome> callback) {
         int partition = ledger.getRouting().getSpendPartition(request.payment().spend());
         PartitionQueue queue = queuesByPartition.computeIfAbsent(partition, _ -> new PartitionQueue());
-        queue.addLookup(new Lookup(queue, request, refusal, isContradicted, callback), deadlineMillis);
+        queue.addLookup(new Lookup(queue, request, refusal, basis, callback), deadlineMillis);
     }
 
     /** One refused request, until its outcome. */
@@ -90,20 +117,21 @@ public final class RetryResolver {
         private final PartitionQueue queue;
         private final PaymentRequest request;
         private final RefusalCode refusal;
-        private final boolean isContradicted;
-        private final boolean hasBacklog = backlogAgeMillis.getAsLong() > MAX_REMEMBERED_BACKLOG_MILLIS;
+        private final Basis basis;
+
         private final Consumer<PaymentOutcome> callback;
         private Cancellable timer = Cancellable.NONE;
+        private boolean areOutboxesInspected;
         private boolean isFinished;
 
         Lookup(
                 PartitionQueue queue,
                 PaymentRequest request,
                 RefusalCode refusal,
-                boolean isContradicted,
+                Basis basis,
                 Consumer<PaymentOutcome> callback) {
             this.queue = queue;
-            this.isContradicted = isContradicted;
+            this.basis = basis;
             this.request = request;
             this.refusal = refusal;
             this.callback = callback;
@@ -119,19 +147,27 @@ public final class RetryResolver {
             return credential == null ? queue : credential.merchant();
         }
 
-        /** Returns the outcome without an answer of the ledger. */
+        void start() {
+            if (refusal == RefusalCode.WRONG_PAYMENT_ID) {
+                resolvePaymentId(() -> queue.queueLookup(this));
+            } else {
+                queue.queueLookup(this);
+            }
+        }
+
+        /** Returns the outcome without further answers. */
         PaymentOutcome getUnresolvedOutcome() {
-            return getUnsettledOutcome(true);
+            boolean isFinal = refusal == RefusalCode.REVERSED
+                    ? basis == Basis.OPERATORS || recentSpends.hasReversalReceipt(getSpend())
+                    : basis == Basis.CONTRADICTION && !recentSpends.isCharged(getSpend());
+            return isFinal ? PaymentOutcome.ofRefusal(refusal) : PaymentOutcome.PENDING;
         }
 
-        /** {@code mayHaveCertificate} tells whether a certificate may exist of which the group has no fingerprint. */
-        private PaymentOutcome getUnsettledOutcome(boolean mayHaveCertificate) {
-            return (mayHaveCertificate && !isContradicted) || recentSpends.isCharged(getSpend())
-                    ? PaymentOutcome.PENDING
-                    : PaymentOutcome.ofRefusal(refusal);
-        }
-
-        /** Only a gateway gives a claim priority. Any other claim may be a double spend that its owner has submitted. */
+        /**
+         * Returns null if the ledger knows nothing of the spend. Only a gateway gives a claim priority. Any other claim may be a
+         * double spend that its owner has submitted.
+         */
+        @Nullable
         PaymentOutcome translateDetails(SpendDetails details) {
             if (details.status().reversal() != null) {
                 return PaymentOutcome.ofRefusal(RefusalCode.REVERSED);
@@ -143,18 +179,50 @@ public final class RetryResolver {
                             ? PaymentOutcome.ACCEPTED
                             : PaymentOutcome.ofRefusal(refusal);
                 case RETURNED, PARTLY_RETURNED -> PaymentOutcome.ofRefusal(RefusalCode.REVERSED);
-                case NONE -> getUnsettledOutcome(hasBacklog);
+                case NONE -> null;
             };
         }
 
-        void acceptIfGroupAllows() {
-            if (recentSpends.isReversed(getSpend())) {
-                finish(PaymentOutcome.ofRefusal(RefusalCode.REVERSED));
-            } else if (request.credential() != null && recentSpends.isPaymentIdTaken(getSpend())) {
-                finish(PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
-            } else {
-                finish(PaymentOutcome.ACCEPTED);
+        /** A certificate leaves the outboxes only for the ledger, so the ledger is asked again after them. */
+        void handleUnknownSpend() {
+            boolean maySucceedLater = refusal == RefusalCode.REVERSED
+                    || refusal == RefusalCode.WRONG_PAYMENT_ID
+                    || (refusal == RefusalCode.LOCK_EXPIRED
+                            && basis == Basis.GATEWAY
+                            && !receiver.isExpiryFinal(request.payment()));
+            if (maySucceedLater || basis == Basis.CONTRADICTION || recentSpends.isCharged(getSpend())) {
+                finish(getUnresolvedOutcome());
+            } else if (areOutboxesInspected) {
+                finish(PaymentOutcome.ofRefusal(refusal));
+            } else if (!isFinished) {
+                inspector.inspectOutboxes(getSpend(), verdict -> {
+                    areOutboxesInspected = true;
+                    switch (verdict) {
+                        case EXCLUDED -> queue.queueLookup(this);
+                        case CHARGED, UNKNOWN -> finish(PaymentOutcome.PENDING);
+                    }
+                });
             }
+        }
+
+        void acceptIfGroupAllows() {
+            Runnable accept = () ->
+                    finish(recentSpends.isReversed(getSpend()) ? PaymentOutcome.PENDING : PaymentOutcome.ACCEPTED);
+            if (recentSpends.isPaymentIdTaken(getSpend())) {
+                resolvePaymentId(accept);
+            } else {
+                accept.run();
+            }
+        }
+
+        private void resolvePaymentId(Runnable onCharged) {
+            inspector.inspectPaymentId(getSpend(), verdict -> {
+                switch (verdict) {
+                    case EXCLUDED -> finish(PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
+                    case CHARGED -> onCharged.run();
+                    case UNKNOWN -> finish(PaymentOutcome.PENDING);
+                }
+            });
         }
 
         void finish(PaymentOutcome outcome) {
@@ -182,8 +250,11 @@ public final class RetryResolver {
             }
             lookup.timer = environment.schedule(
                     Duration.ofMillis(waitMillis), () -> lookup.finish(lookup.getUnresolvedOutcome()));
-            unsentLookups.add(lookup);
-            if (unsentLookups.size() == 1) {
+            lookup.start();
+        }
+
+        void queueLookup(Lookup lookup) {
+            if (!lookup.isFinished && unsentLookups.add(lookup) && unsentLookups.size() == 1) {
                 // The other refusals of the same batch join this call.
                 environment.execute(this::sendLookups);
             }
@@ -209,7 +280,9 @@ public final class RetryResolver {
                 PaymentOutcome outcome = result instanceof CallResult.Success<List<SpendDetails>>(var details)
                         ? lookup.translateDetails(details.get(index))
                         : lookup.getUnresolvedOutcome();
-                if (outcome.isAccepted()) {
+                if (outcome == null) {
+                    lookup.handleUnknownSpend();
+                } else if (outcome.isAccepted()) {
                     paid.add(lookup);
                 } else {
                     lookup.finish(outcome);

@@ -157,8 +157,8 @@ final class CompletionRound {
         context.certificates.storeCertificates(
                 certified,
                 _ -> false,
-                (stored, isDurable) -> stored.forEach(
-                        request -> listener.onResult(request.item.reversal, isDurable ? null : Obstacle.PEERS)));
+                (stored, result) -> stored.forEach(request -> listener.onResult(
+                        request.item.reversal, result == CertificateStore.Result.DURABLE ? null : Obstacle.PEERS)));
         if (!unproven.isEmpty()) {
             new CompletionRound(context, slot, listener).start(unproven);
         }

@@ -124,6 +124,11 @@ final class ReversalSubmitter {
                                     item.signedSpend.spend().payee().key());
                 }
             }
+            dependencies
+                    .recentSpends()
+                    .addReversalReceipts(listSpends(items.stream()
+                            .filter(item -> item.outcome.isReversed())
+                            .toList()));
             onDecided.run();
         });
     }

@@ -12,20 +12,21 @@ class FingerprintTableTest {
     @Test
     void keepsTheFirstValueOfTheNewestKeysAndDropsTheOldest() {
         for (int index = 0; index < keys.length; index++) {
-            table.putIfAbsent(keys[index], index + 1, true);
+            table.putIfAbsent(keys[index], index + 1);
         }
 
         for (int index = 0; index < keys.length; index++) {
             assertThat(table.get(keys[index])).isEqualTo(index < 512 ? FingerprintTable.ABSENT : index + 1);
         }
-        assertThat(table.putIfAbsent(keys[600], 1, true)).isEqualTo(601);
-        assertThat(table.readPage(0, 0, 1).keysAndValues()).containsExactly(keys[512], 513);
+        assertThat(table.putIfAbsent(keys[600], 1)).isEqualTo(601);
+        assertThat(table.readPage(FingerprintTable.Cursor.START, false, 1).keysAndValues())
+                .containsExactly(keys[512], 513);
     }
 
     @Test
     void distinguishesKeysWithEqualSlotAndTag() {
-        table.putIfAbsent(7L, 1, true);
-        table.putIfAbsent(1L << 40 | 7L, 2, true);
+        table.putIfAbsent(7L, 1);
+        table.putIfAbsent(1L << 40 | 7L, 2);
 
         assertThat(table.get(7L)).isEqualTo(1);
         assertThat(table.get(1L << 40 | 7L)).isEqualTo(2);
@@ -33,14 +34,16 @@ class FingerprintTableTest {
     }
 
     @Test
-    void pageOmitsTheEntriesOfPeersFromTheGivenSequenceOn() {
-        for (int index = 0; index < 4; index++) {
-            table.putIfAbsent(keys[index], index + 1, index == 2);
-        }
+    void localPageOmitsTheEntriesOfPeers() {
+        table.mergePage(1, new long[] {keys[0], 1}, FingerprintTable.Source.STREAM);
+        table.putIfAbsent(keys[1], 3);
+        table.mergePage(1, new long[] {keys[2], 5}, FingerprintTable.Source.COPY);
 
-        FingerprintTable.Page page = table.readPage(0, 1, 10);
+        FingerprintTable.Page page = table.readPage(FingerprintTable.Cursor.START, true, 10);
 
-        assertThat(page.keysAndValues()).containsExactly(keys[0], 1, keys[2], 3);
-        assertThat(page.endSequence()).isEqualTo(4);
+        assertThat(page.keysAndValues()).containsExactly(keys[1], 3);
+        assertThat(page.endCursor()).isEqualTo(table.getEndCursor());
+        assertThat(table.readPage(FingerprintTable.Cursor.START, false, 10).keysAndValues())
+                .containsExactly(keys[0], 1, keys[1], 3, keys[2], 5);
     }
 }

@@ -46,6 +46,7 @@ class OutboxSpillTest {
         final List<OutboxEntry> entries = new ArrayList<>();
         Environment environment;
         Outbox outbox;
+        RecentSpends recentSpends;
         boolean isCutOff;
 
         Member(int index) {
@@ -63,13 +64,15 @@ class OutboxSpillTest {
             entries.clear();
             var membership = new GroupMembership(
                     members.stream().map(member -> member.machine.getEndpoint()).toList(), members.indexOf(this));
+            recentSpends = new RecentSpends(environment, networkId, membership, 1);
+            recentSpends.start();
             outbox = new Outbox(
                     environment,
                     networkId,
                     GatewayConfig.DEFAULTS,
                     OutboxKind.CERTIFICATES,
                     membership.numberPeerSites(List.of()),
-                    new RecentSpends(environment, networkId, membership, 1),
+                    recentSpends,
                     INDEX_CAPACITY);
             outbox.start(this);
             submitEntries();
@@ -213,6 +216,7 @@ class OutboxSpillTest {
     private void appendRecord(Member member, PaymentIdClaims claims) {
         int number = nextNumber++;
         if (member.outbox.isWritable()) {
+            member.recentSpends.assignPaymentIds(claims);
             member.outbox.append(
                     0, 0, ByteBuffer.allocate(PAYLOAD_BYTES).putInt(number).array(), claims, result -> {
                         if (result.isDurable()) {

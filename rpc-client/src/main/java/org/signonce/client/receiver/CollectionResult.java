@@ -31,14 +31,20 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
      * @param finalRefusalCount how many operators gave a refusal that is not retryable
      * @param isContradicted whether more than n - k operators named another spend of its coins, so that it never had a
      *     certificate. A conflict without a name may be the spend's own coalesced record.
+     * @param isCodeCorroborated whether more than n - k operators refused with {@code code}
      * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable
      */
     record Refused<T extends CertificateRequest>(
-            T request, RefusalCode code, int finalRefusalCount, boolean isContradicted, MemberSet answeredMembers)
+            T request,
+            RefusalCode code,
+            int finalRefusalCount,
+            boolean isContradicted,
+            boolean isCodeCorroborated,
+            MemberSet answeredMembers)
             implements CollectionResult<T> {
         /** Creates a refusal for which no operator was asked. */
         public Refused(T request, RefusalCode code) {
-            this(request, code, 0, false, MemberSet.EMPTY);
+            this(request, code, 0, false, false, MemberSet.EMPTY);
         }
     }
 }

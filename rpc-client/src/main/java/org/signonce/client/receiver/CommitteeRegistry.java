@@ -1,6 +1,7 @@
 package org.signonce.client.receiver;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +13,14 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.MemberSet;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,10 @@ public final class CommitteeRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommitteeRegistry.class);
     private static final long MIN_POLL_INTERVAL_MILLIS = 500;
     private static final long MAX_POLL_INTERVAL_MILLIS = 10_000;
+    private static final int MAX_WAITING_CHECKS = 1024;
+
+    /** Bounds the queries that payments of unknown committees cause. */
+    private static final Duration CHECK_DELAY = Duration.ofMillis(20);
 
     private final Environment environment;
     private final NetworkDirectory directory;
@@ -38,6 +45,12 @@ public final class CommitteeRegistry {
     private final Map<PublicKey, OperatorRecord> joinedOperatorsByKey = new TreeMap<>();
     private final Map<PublicKey, Evidence> evidenceByOperator = new TreeMap<>();
     private final Map<Integer, MemberSet> convictedMembersByCommitteeId = new TreeMap<>();
+    private final Set<Endpoint> readFeeds = new HashSet<>();
+
+    /** Each learns whether the ledger answered a query that was sent after its arrival. */
+    private final List<Consumer<Boolean>> waitingChecks = new ArrayList<>();
+
+    private boolean isChecking;
     private Runnable changeListener = () -> {};
     private int partition;
     private boolean isCurrent;
@@ -59,9 +72,58 @@ public final class CommitteeRegistry {
         return committeesById.get(committeeId);
     }
 
-    /** Returns whether the last poll of the ledger succeeded, so that an unknown committee is not registered. */
+    /** Returns whether the last poll of the ledger succeeded. */
     public boolean isCurrent() {
         return isCurrent;
+    }
+
+    /**
+     * Passes {@code UNKNOWN_COMMITTEE} to {@code callback} if the ledger lacks the committee after this call, so that it has proved no
+     * lock of it. Otherwise, and after {@code timeout}, the code is {@code UNAVAILABLE}.
+     */
+    public void resolveUnknownCommittee(int committeeId, Duration timeout, Consumer<RefusalCode> callback) {
+        boolean[] isFinished = {false};
+        Consumer<Boolean> check = isAnswered -> {
+            if (!isFinished[0]) {
+                isFinished[0] = true;
+                callback.accept(
+                        isAnswered && findCommittee(committeeId) == null
+                                ? RefusalCode.UNKNOWN_COMMITTEE
+                                : RefusalCode.UNAVAILABLE);
+            }
+        };
+        boolean isAdmitted = waitingChecks.size() < MAX_WAITING_CHECKS && waitingChecks.add(check);
+        environment.schedule(isAdmitted ? timeout : Duration.ZERO, () -> check.accept(false));
+        scheduleChecks();
+    }
+
+    private void scheduleChecks() {
+        if (!isChecking && !waitingChecks.isEmpty()) {
+            isChecking = true;
+            environment.schedule(CHECK_DELAY, this::runChecks);
+        }
+    }
+
+    private void runChecks() {
+        List<Consumer<Boolean>> checks = List.copyOf(waitingChecks);
+        waitingChecks.clear();
+        ledger.getRegistry(result -> {
+            if (result instanceof CallResult.Success<Registry>(Registry registry)) {
+                mergeRegistry(registry);
+            }
+            checks.forEach(check -> check.accept(result instanceof CallResult.Success));
+            isChecking = false;
+            scheduleChecks();
+        });
+    }
+
+    /** Returns whether this process has read the convictions of {@code watchtower} to their end. */
+    public boolean hasReadFeed(Endpoint watchtower) {
+        return readFeeds.contains(watchtower);
+    }
+
+    void addReadFeed(Endpoint watchtower) {
+        readFeeds.add(watchtower);
     }
 
     /** Returns whether any poll of the ledger has succeeded. */

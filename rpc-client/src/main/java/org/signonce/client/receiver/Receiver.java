@@ -115,7 +115,7 @@ public final class Receiver {
                 .addListener(announcement ->
                         guarantors.prefetch(announcement.operator().key()));
         getAnnouncements().startPolling();
-        watchtowers.subscribeToConvictions(registry::addConviction);
+        watchtowers.subscribeToConvictions(registry::addConviction, registry::addReadFeed);
     }
 
     /** Connects to the operators of {@code committee}, so that its first payment need not. */
@@ -146,7 +146,7 @@ public final class Receiver {
 
     /**
      * Checks that the committee of {@code spend} is known and has enough unconvicted members for {@code extraVotes}. The
-     * refusal of an unknown committee is retryable while the ledger cannot be asked.
+     * refusal of an unknown committee is final only after {@link CommitteeRegistry#resolveUnknownCommittee}.
      */
     public Validation checkMembers(Spend spend, int extraVotes) {
         Committee committee = registry.findCommittee(spend.committeeId());
@@ -200,6 +200,12 @@ public final class Receiver {
         };
     }
 
+    /** Returns whether the time rule refuses {@code payment} at every receiver from now on, whatever its bound and its backlog. */
+    public boolean isExpiryFinal(Payment payment) {
+        return timePoller.getSignedTimeMillis() + directory.parameters().acceptMarginMillis()
+                >= payment.getEarliestFallbackTimeMillis();
+    }
+
     /**
      * Checks one payment against {@code terms}, the floor on 2k - n and the time rule, and collects its certificate.
      *
@@ -219,7 +225,12 @@ public final class Receiver {
         Validation validation =
                 terms.checkSpend(payment.spend()) instanceof Validation.Refused refused ? refused : check.get();
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
-            environment.execute(() -> callback.accept(new CollectionResult.Refused<>(request, refusal)));
+            Consumer<RefusalCode> refuse = code -> callback.accept(new CollectionResult.Refused<>(request, code));
+            if (refusal == RefusalCode.UNKNOWN_COMMITTEE) {
+                registry.resolveUnknownCommittee(payment.spend().committeeId(), timeout, refuse);
+            } else {
+                environment.execute(() -> refuse.accept(refusal));
+            }
             return;
         }
         collectCertificates(

@@ -1,5 +1,7 @@
 package org.signonce.client.receiver;
 
+import java.util.Collections;
+import java.util.Comparator;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
@@ -61,8 +63,10 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
         return committee.size() - members.size();
     }
 
-    /** Convictions alone can rule a quorum out, without any refusal. */
+    /** Returns the most frequent code. Convictions alone can rule a quorum out, without any refusal. */
     private static RefusalCode getFinalRefusal(VoteTally<?> tally) {
-        return tally.firstFinalRefusal == null ? RefusalCode.INSUFFICIENT_VOTES : tally.firstFinalRefusal;
+        return tally.finalRefusals.stream()
+                .max(Comparator.comparingInt(code -> Collections.frequency(tally.finalRefusals, code)))
+                .orElse(RefusalCode.INSUFFICIENT_VOTES);
     }
 }

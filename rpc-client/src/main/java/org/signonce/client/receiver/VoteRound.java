@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.guarantor.GuarantorClient;
@@ -26,6 +27,10 @@ import org.signonce.runtime.metrics.Counter;
  * that late votes reach the watchtowers.
  */
 final class VoteRound<T extends CertificateRequest> {
+    /** The final refusals that an honest operator can give a valid payment. */
+    private static final Set<RefusalCode> STATE_REFUSALS =
+            Set.of(RefusalCode.CONFLICT, RefusalCode.LOCK_EXPIRED, RefusalCode.REVERSED);
+
     /** Votes wait this long for the rest of their round, so that each spend is normally reported once. */
     private static final Duration REPORT_DELAY = Duration.ofMillis(100);
 
@@ -223,6 +228,9 @@ final class VoteRound<T extends CertificateRequest> {
         VoteTally<T> tally = tallies.get(refused.index());
         if (purpose instanceof CollectionPurpose.Completion && !refused.isMark()) {
             // A completion must outlast an operator that lags, such as one that does not know the committee yet.
+            tally.addRefusal(member, RefusalCode.UNAVAILABLE);
+        } else if (!refused.code().isRetryable() && !STATE_REFUSALS.contains(refused.code())) {
+            // This receiver has verified the payment and its committee, so the operator lies or lags.
             tally.addRefusal(member, RefusalCode.UNAVAILABLE);
         } else {
             tally.contradictionCount += refused.conflictingSpendId() == null ? 0 : 1;

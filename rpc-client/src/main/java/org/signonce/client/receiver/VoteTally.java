@@ -1,6 +1,7 @@
 package org.signonce.client.receiver;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ final class VoteTally<T extends CertificateRequest> {
     final int requiredVotes;
     final List<Vote> votes;
 
-    @Nullable
-    RefusalCode firstFinalRefusal;
+    /** The codes that are not retryable, in order of arrival. */
+    final List<RefusalCode> finalRefusals = new ArrayList<>(0);
 
     /** How many members have named a conflicting spend. */
     int contradictionCount;
@@ -108,6 +109,7 @@ final class VoteTally<T extends CertificateRequest> {
                 code,
                 getFinalRefusers().size(),
                 contradictionCount > committeeSize - threshold,
+                Collections.frequency(finalRefusals, code) > committeeSize - threshold,
                 getVoters().union(getFinalRefusers()));
     }
 
@@ -122,7 +124,7 @@ final class VoteTally<T extends CertificateRequest> {
         hasConflict |= code == RefusalCode.CONFLICT;
         if (!code.isRetryable()) {
             finalRefusalBits |= MemberSet.of(member).bits();
-            firstFinalRefusal = firstFinalRefusal == null ? code : firstFinalRefusal;
+            finalRefusals.add(code);
             notifyIfQuorumAnswered();
         }
     }

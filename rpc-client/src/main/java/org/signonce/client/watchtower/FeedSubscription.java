@@ -26,20 +26,30 @@ final class FeedSubscription implements Cancellable {
     private final WatchtowerClient client;
     private final boolean convictionsOnly;
     private final Consumer<Evidence> listener;
+    private final Consumer<Endpoint> onRead;
     private final SequencedSet<Object> deliveredKeys = Collections.newSequencedSetFromMap(new LinkedHashMap<>());
     private boolean cancelled;
 
     private FeedSubscription(
-            Environment environment, WatchtowerClient client, boolean convictionsOnly, Consumer<Evidence> listener) {
+            Environment environment,
+            WatchtowerClient client,
+            boolean convictionsOnly,
+            Consumer<Evidence> listener,
+            Consumer<Endpoint> onRead) {
         this.environment = environment;
         this.client = client;
         this.convictionsOnly = convictionsOnly;
         this.listener = listener;
+        this.onRead = onRead;
     }
 
     static FeedSubscription start(
-            Environment environment, WatchtowerClient client, boolean convictionsOnly, Consumer<Evidence> listener) {
-        FeedSubscription subscription = new FeedSubscription(environment, client, convictionsOnly, listener);
+            Environment environment,
+            WatchtowerClient client,
+            boolean convictionsOnly,
+            Consumer<Evidence> listener,
+            Consumer<Endpoint> onRead) {
+        FeedSubscription subscription = new FeedSubscription(environment, client, convictionsOnly, listener, onRead);
         client.listWatchtowers().forEach(watchtower -> subscription.new Poller(watchtower).poll());
         return subscription;
     }
@@ -68,6 +78,7 @@ final class FeedSubscription implements Cancellable {
         private final Backoff backoff =
                 new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1), environment.getRandom());
         private FeedCursor cursor = FeedCursor.START;
+        private boolean isRead;
 
         Poller(Endpoint watchtower) {
             this.watchtower = watchtower;
@@ -75,7 +86,10 @@ final class FeedSubscription implements Cancellable {
 
         void poll() {
             if (!cancelled) {
-                client.readFeed(watchtower, new FeedQuery(cursor, convictionsOnly, POLL_WAIT_MILLIS), this::handlePage);
+                client.readFeed(
+                        watchtower,
+                        new FeedQuery(cursor, convictionsOnly, isRead ? POLL_WAIT_MILLIS : 0),
+                        this::handlePage);
             }
         }
 
@@ -91,6 +105,10 @@ final class FeedSubscription implements Cancellable {
                     .toList();
             environment.offload(() -> unseen.stream().filter(Evidence::verify).toList(), verified -> {
                 verified.forEach(FeedSubscription.this::deliver);
+                if (!isRead && page.evidence().size() < FeedPage.MAX_ENTRIES) {
+                    isRead = true;
+                    onRead.accept(watchtower);
+                }
                 // The delay keeps a dishonest watchtower that answers at once from occupying the subscriber.
                 environment.schedule(Duration.ofMillis(verified.isEmpty() ? 20 : 0), this::poll);
             });

@@ -76,12 +76,17 @@ public final class WatchtowerClient {
 
     /** Passes each distinct, verified evidence of every watchtower to {@code listener}, old entries first. */
     public Cancellable subscribeToEvidence(Consumer<Evidence> listener) {
-        return FeedSubscription.start(environment, this, false, listener);
+        return FeedSubscription.start(environment, this, false, listener, _ -> {});
     }
 
     /** Passes one verified evidence per equivocating operator to {@code listener}. */
     public Cancellable subscribeToConvictions(Consumer<Evidence> listener) {
-        return FeedSubscription.start(environment, this, true, listener);
+        return subscribeToConvictions(listener, _ -> {});
+    }
+
+    /** Also passes each watchtower to {@code onRead}, once all convictions that it held at the subscription are delivered. */
+    public Cancellable subscribeToConvictions(Consumer<Evidence> listener, Consumer<Endpoint> onRead) {
+        return FeedSubscription.start(environment, this, true, listener, onRead);
     }
 
     /** Reads one page of one watchtower's feed, without verifying it. */

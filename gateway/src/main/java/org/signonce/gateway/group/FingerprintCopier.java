@@ -1,0 +1,167 @@
+package org.signonce.gateway.group;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.Storage;
+
+/** Copies the peers' tables at every start, because a disk that was rolled back looks like a current one. */
+final class FingerprintCopier {
+    private static final Method<FingerprintCopyRequest, FingerprintCopyPage> COPY = new Method<>(
+            442,
+            "gateway.copy_fingerprints",
+            Access.SAME_ORGANIZATION,
+            Codec.of(FingerprintCopyRequest::readFrom),
+            Codec.of(FingerprintCopyPage::readFrom));
+    private static final String MARKER_NAME = "payment-ids-new-disk";
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final Environment environment;
+    private final List<FingerprintTable> tables;
+    private final FingerprintLog log;
+    private final BooleanSupplier mayHaveBeenIsolated;
+    private final long incarnation;
+    private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
+    private boolean isDiskNew;
+    private boolean hasNewPeer;
+    private boolean hasCompletePeer;
+    private boolean hasUsedPeer;
+    private boolean isLoaded;
+    private boolean isComplete;
+
+    private enum PeerState {
+        COPYING,
+        /** The last call failed, and is repeated. */
+        FAILING,
+        COPIED
+    }
+
+    FingerprintCopier(
+            Environment environment,
+            List<Endpoint> peers,
+            List<FingerprintTable> tables,
+            FingerprintLog log,
+            BooleanSupplier mayHaveBeenIsolated) {
+        this.environment = environment;
+        this.tables = tables;
+        this.log = log;
+        this.mayHaveBeenIsolated = mayHaveBeenIsolated;
+        this.incarnation = environment.getRandom().nextLong();
+        this.isDiskNew = environment.getStorage().readSnapshot(MARKER_NAME).isPresent();
+        peers.forEach(peer -> statesByPeer.put(peer, PeerState.COPYING));
+    }
+
+    /** Marks the disk as new until it holds the tables of all peers, across restarts too. */
+    static void initialize(Storage storage) {
+        storage.writeSnapshotBlocking(MARKER_NAME, new byte[] {1});
+    }
+
+    void start() {
+        environment.getNetwork().register(COPY, (_, request, responder) -> {
+            if (isComplete && mayHaveBeenIsolated.getAsBoolean()) {
+                restartCopies();
+            }
+            responder.respond(readPage(request));
+        });
+        statesByPeer.keySet().forEach(peer -> requestPage(peer, FingerprintCopyRequest.FIRST));
+        updateProgress();
+    }
+
+    /** Returns whether the tables hold what any two members had stored, unless a disk was rolled back. */
+    boolean isLoaded() {
+        return isLoaded;
+    }
+
+    /** Returns whether this process has copied from all members, or from a process that was complete. */
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    /** A restarted peer may have lost what it assigned while this gateway was isolated. */
+    private void restartCopies() {
+        hasCompletePeer = false;
+        for (Endpoint peer : statesByPeer.keySet()) {
+            if (statesByPeer.replace(peer, PeerState.COPIED, PeerState.COPYING)) {
+                requestPage(peer, FingerprintCopyRequest.FIRST);
+            }
+        }
+        updateProgress();
+    }
+
+    private FingerprintCopyPage readPage(FingerprintCopyRequest request) {
+        FingerprintCopyRequest start = request.incarnation() == incarnation && request.tableIndex() < tables.size()
+                ? request
+                : FingerprintCopyRequest.FIRST;
+        int tableIndex = start.tableIndex();
+        FingerprintTable table = tables.get(tableIndex);
+        FingerprintTable.Page page = table.readPage(start.cursor(), false, FingerprintCopyPage.MAX_ENTRIES);
+        FingerprintCopyRequest next = page.endCursor().equals(table.getEndCursor())
+                ? new FingerprintCopyRequest(incarnation, tableIndex + 1, FingerprintTable.Cursor.START)
+                : new FingerprintCopyRequest(incarnation, tableIndex, page.endCursor());
+        return new FingerprintCopyPage(
+                tableIndex,
+                page.epoch(),
+                page.keysAndValues(),
+                next.tableIndex() < tables.size() ? next : null,
+                isDiskNew,
+                isComplete);
+    }
+
+    private void requestPage(Endpoint peer, FingerprintCopyRequest request) {
+        environment.getNetwork().call(peer, COPY, request, CALL_TIMEOUT, result -> {
+            switch (result) {
+                case CallResult.Success<FingerprintCopyPage>(FingerprintCopyPage page) -> mergePage(peer, page);
+                // A peer that is not upgraded streams its whole tables to each new process.
+                case CallResult.Failure<FingerprintCopyPage> failure
+                when failure.code() == ErrorCode.UNKNOWN_METHOD -> {
+                    hasUsedPeer = true;
+                    statesByPeer.put(peer, PeerState.COPIED);
+                }
+                case CallResult.Failure<FingerprintCopyPage> _ -> {
+                    statesByPeer.put(peer, PeerState.FAILING);
+                    environment.schedule(RETRY_DELAY, () -> requestPage(peer, request));
+                }
+            }
+            updateProgress();
+        });
+    }
+
+    private void mergePage(Endpoint peer, FingerprintCopyPage page) {
+        if (page.tableIndex() < tables.size()) {
+            tables.get(page.tableIndex()).mergePage(page.epoch(), page.keysAndValues(), FingerprintTable.Source.COPY);
+        }
+        FingerprintCopyRequest nextRequest = page.nextRequest();
+        if (nextRequest != null) {
+            statesByPeer.put(peer, PeerState.COPYING);
+            requestPage(peer, nextRequest);
+            return;
+        }
+        statesByPeer.put(peer, PeerState.COPIED);
+        hasNewPeer |= page.isDiskNew();
+        hasUsedPeer |= !page.isDiskNew() || page.isComplete();
+        hasCompletePeer |= page.isComplete();
+    }
+
+    private void updateProgress() {
+        boolean hasAllPeers = statesByPeer.values().stream().allMatch(state -> state == PeerState.COPIED);
+        // Only one disk may be lost at a time, so two new disks are those of a new group.
+        boolean isGroupNew = isDiskNew && hasNewPeer;
+        isLoaded |= !statesByPeer.containsValue(PeerState.COPYING)
+                && (hasAllPeers || isGroupNew || (!isDiskNew && hasUsedPeer));
+        isComplete = isLoaded && (hasAllPeers || isGroupNew || hasCompletePeer);
+        if (isDiskNew && hasAllPeers) {
+            isDiskNew = false;
+            log.flushEntries(() -> environment.getStorage().deleteSnapshot(MARKER_NAME, () -> {}));
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package org.signonce.gateway.group;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Asks the acquirer's gateways about a spend before it is refused for good. An acceptance involves only two gateways of one group, so
+ * no single gateway can rule it out. Each callback runs once, after the call that passes it.
+ */
+public final class SpendInspector {
+    private static final Method<PaymentIdClaims, SpendInspection> INSPECT = new Method<>(
+            443,
+            "gateway.inspect_spends",
+            Access.SAME_ORGANIZATION,
+            Codec.of(PaymentIdClaims::readFrom),
+            Codec.of(SpendInspection::readFrom));
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Bounds the calls that refused payments cause. */
+    private static final Duration ROUND_DELAY = Duration.ofMillis(5);
+
+    private static final int MAX_OPEN_QUERIES = FingerprintMessage.MAX_PAGE_ENTRIES;
+
+    /** The result of a query. */
+    public enum Verdict {
+        /** The spend has never been accepted, or is settled. For a payment ID: it belongs to another spend for good. */
+        EXCLUDED,
+        /** The spend has been stored. For a payment ID: it belongs to this spend for good. */
+        CHARGED,
+        UNKNOWN
+    }
+
+    private final Environment environment;
+    private final RecentSpends recentSpends;
+    private final BooleanSupplier hasBacklog;
+    private final Endpoint self;
+    private final List<Endpoint> members;
+    private final List<List<Endpoint>> groups;
+    private final QueryQueue paymentIdQueries;
+    private final QueryQueue certificateQueries;
+
+    /** Returns the verdict on one claim, which is {@code UNKNOWN} while the answers do not suffice. */
+    @FunctionalInterface
+    private interface Rule {
+        Verdict decideClaim(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers);
+    }
+
+    /** {@code hasBacklog} supplies this gateway's {@link SpendInspection#hasBacklog}. */
+    public SpendInspector(
+            Environment environment,
+            NetworkDirectory directory,
+            GroupMembership membership,
+            RecentSpends recentSpends,
+            BooleanSupplier hasBacklog) {
+        this.environment = environment;
+        this.recentSpends = recentSpends;
+        this.hasBacklog = hasBacklog;
+        this.members = membership.members();
+        this.self = members.get(membership.ownIndex());
+        this.groups = directory.gatewayGroups().stream()
+                .map(NetworkDirectory.GatewayGroup::members)
+                .filter(group -> group.getFirst().organization().equals(self.organization()))
+                .toList();
+        this.paymentIdQueries = new QueryQueue(members, this::decidePaymentId);
+        this.certificateQueries =
+                new QueryQueue(groups.stream().flatMap(List::stream).toList(), this::decideCertificate);
+    }
+
+    public void start() {
+        environment
+                .getNetwork()
+                .register(
+                        INSPECT, (_, claims, responder) -> inspectLocally(claims, result -> result.sendTo(responder)));
+    }
+
+    /** Finds the spend to which a majority of the group has assigned the payment ID of {@code spend}, and adopts that assignment. */
+    public void inspectPaymentId(Spend spend, Consumer<Verdict> callback) {
+        paymentIdQueries.addQuery(spend, callback);
+    }
+
+    /** Finds out whether the outbox of any group may hold a certificate with which {@code spend} was accepted. */
+    public void inspectOutboxes(Spend spend, Consumer<Verdict> callback) {
+        certificateQueries.addQuery(spend, callback);
+    }
+
+    private Verdict decidePaymentId(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
+        List<Long> values = answers.values().stream()
+                .map(answer -> answer.assignments().getValue(index))
+                .filter(value -> value != FingerprintTable.ABSENT && value != FingerprintTable.CONTESTED)
+                .toList();
+        for (long value : values) {
+            if (2 * Collections.frequency(values, value) > members.size()) {
+                recentSpends.replaceAssignment(claims.getKey(index), value);
+                return value == claims.getValue(index) ? Verdict.CHARGED : Verdict.EXCLUDED;
+            }
+        }
+        int opposingCount = values.size() - Collections.frequency(values, claims.getValue(index));
+        return 2 * opposingCount >= members.size() ? Verdict.EXCLUDED : Verdict.UNKNOWN;
+    }
+
+    /** An accepted certificate is on two members, so all but one member of each group must answer. */
+    private Verdict decideCertificate(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
+        if (answers.values().stream()
+                .anyMatch(answer -> answer.assignments().getValue(index) == claims.getValue(index))) {
+            return Verdict.CHARGED;
+        }
+        for (List<Endpoint> group : groups) {
+            long clearCount = group.stream()
+                    .map(answers::get)
+                    .filter(answer -> answer != null && !answer.hasBacklog())
+                    .count();
+            if (clearCount < Math.max(1, group.size() - 1)) {
+                return Verdict.UNKNOWN;
+            }
+        }
+        return Verdict.EXCLUDED;
+    }
+
+    private void inspectLocally(PaymentIdClaims claims, Consumer<CallResult<SpendInspection>> callback) {
+        if (!recentSpends.isLoaded()) {
+            callback.accept(new CallResult.Failure<>(ErrorCode.UNAVAILABLE, "the gateway is copying the payment IDs"));
+            return;
+        }
+        long[] assignments = claims.keysAndValues().clone();
+        for (int index = 0; index < claims.getCount(); index++) {
+            assignments[2 * index + 1] = recentSpends.getAssignment(claims.getKey(index), claims.getValue(index));
+        }
+        SpendInspection inspection = new SpendInspection(new PaymentIdClaims(assignments), hasBacklog.getAsBoolean());
+        recentSpends.flushPaymentIds(() -> callback.accept(new CallResult.Success<>(inspection)));
+    }
+
+    /** Gathers the queries of one kind into rounds. */
+    private final class QueryQueue {
+        private final List<Endpoint> gateways;
+        private final Rule rule;
+        private final List<Spend> spends = new ArrayList<>();
+        private final Map<Integer, Consumer<Verdict>> callbacksByIndex = new TreeMap<>();
+        private int openCount;
+
+        QueryQueue(List<Endpoint> gateways, Rule rule) {
+            this.gateways = gateways;
+            this.rule = rule;
+        }
+
+        void addQuery(Spend spend, Consumer<Verdict> callback) {
+            if (openCount == MAX_OPEN_QUERIES) {
+                environment.execute(() -> callback.accept(Verdict.UNKNOWN));
+                return;
+            }
+            if (spends.isEmpty()) {
+                environment.schedule(ROUND_DELAY, this::startRound);
+            }
+            openCount++;
+            callbacksByIndex.put(spends.size(), callback.andThen(_ -> openCount--));
+            spends.add(spend);
+        }
+
+        private void startRound() {
+            Round round = new Round(
+                    rule, recentSpends.createClaims(spends), new TreeMap<>(callbacksByIndex), gateways.size());
+            spends.clear();
+            callbacksByIndex.clear();
+            for (Endpoint gateway : gateways) {
+                Consumer<CallResult<SpendInspection>> onResult = result -> round.handleResult(gateway, result);
+                if (gateway.equals(self)) {
+                    inspectLocally(round.claims, onResult);
+                } else {
+                    environment.getNetwork().call(gateway, INSPECT, round.claims, CALL_TIMEOUT, onResult);
+                }
+            }
+        }
+    }
+
+    /** One call to each gateway. */
+    private static final class Round {
+        private final Rule rule;
+        private final PaymentIdClaims claims;
+        private final Map<Integer, Consumer<Verdict>> callbacksByIndex;
+        private final Map<Endpoint, SpendInspection> answers = new LinkedHashMap<>();
+        private int callCount;
+
+        Round(Rule rule, PaymentIdClaims claims, Map<Integer, Consumer<Verdict>> callbacksByIndex, int callCount) {
+            this.rule = rule;
+            this.claims = claims;
+            this.callbacksByIndex = callbacksByIndex;
+            this.callCount = callCount;
+        }
+
+        void handleResult(Endpoint gateway, CallResult<SpendInspection> result) {
+            callCount--;
+            if (result instanceof CallResult.Success<SpendInspection>(SpendInspection answer)
+                    && answer.assignments().getCount() == claims.getCount()) {
+                answers.put(gateway, answer);
+            }
+            for (int index : List.copyOf(callbacksByIndex.keySet())) {
+                Verdict verdict = rule.decideClaim(claims, index, answers);
+                if (verdict != Verdict.UNKNOWN || callCount == 0) {
+                    callbacksByIndex.remove(index).accept(verdict);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.runtime.simulated.SimulatedDisk;
+import org.signonce.runtime.simulated.SimulatedMachine;
+
+/** A payment ID is accepted once, whichever gateways crash and whichever one returns with an empty or old disk. */
+class PaymentIdRecoveryTest {
+    private final GatewayFixture fixture = new GatewayFixture(172);
+    private final GatewayFixture.Payer payer = fixture.createPayer();
+    private final Payment first = payer.signPayment();
+    private final Payment second = payer.signAgain(first);
+
+    @Test
+    void paymentIdOutlastsAPowerLossOfTheGroupRightAfterTheAcceptance() {
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        fixture.gatewayMachines.forEach(SimulatedMachine::losePower);
+        IntStream.range(0, 3).forEach(fixture::startGateway);
+
+        assertSecondSpendIsNotAccepted(0, 1, 2);
+        assertThat(submitAt(2, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+    }
+
+    @Test
+    void emptyDiskWaitsForThePeerThatHoldsThePaymentId() {
+        acceptWithoutThirdGateway();
+
+        fixture.replaceGatewayDisk(1);
+        fixture.startGateway(1);
+        fixture.startGateway(2);
+
+        assertSecondSpendIsNotAccepted(2, 1);
+        fixture.startGateway(0);
+        assertSecondSpendIsNotAccepted(2, 1, 0);
+        assertThat(submitAt(1, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void oldDiskLearnsThePaymentIdFromTheLedgerWhileItsOtherHolderIsDown() {
+        fixture.gatewayMachines.get(1).kill();
+        SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
+        fixture.startGateway(1);
+        fixture.runBatches(2);
+        acceptWithoutThirdGateway();
+
+        fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
+        fixture.startGateway(1);
+        fixture.startGateway(2);
+
+        assertSecondSpendIsNotAccepted(2, 1);
+        assertThat(submitAt(2, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(submitAt(2, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void peerThatWasIsolatedDoesNotCompleteAnOldDisk() {
+        SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
+        fixture.simulation.getNetwork().isolate(List.of(fixture.getGateway(2)));
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(3);
+        fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::kill);
+        fixture.simulation.getNetwork().heal();
+
+        fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
+        fixture.startGateway(1);
+
+        assertSecondSpendIsNotAccepted(2, 1);
+        assertThat(submitAt(2, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void emptyDiskConfirmsNoPaymentIdBeforeItHasCopiedThem() {
+        fixture.dropMethods("gateway.share_fingerprints", "gateway.copy_fingerprints");
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        fixture.restartGateway(0, true);
+
+        assertSecondSpendIsNotAccepted(2, 0);
+    }
+
+    private void acceptWithoutThirdGateway() {
+        fixture.gatewayMachines.get(2).kill();
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(3);
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+    }
+
+    private void assertSecondSpendIsNotAccepted(int... gatewayIndexes) {
+        for (int delayMillis = 0; delayMillis < 100; delayMillis++) {
+            assertThat(submitAt(gatewayIndexes[delayMillis % gatewayIndexes.length], second))
+                    .isNotEqualTo(PaymentOutcome.ACCEPTED);
+            fixture.simulation.runFor(Duration.ofMillis(delayMillis));
+        }
+    }
+
+    private PaymentOutcome submitAt(int gatewayIndex, Payment payment) {
+        return fixture.submitPayment(gatewayIndex, fixture.createRequest(payment));
+    }
+}
