@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.map.Member;
@@ -87,6 +88,7 @@ public final class GuarantorNode implements Node {
                 new VoteService(environment, config, directory, operatorKey, store, replicas, follower, formatGate);
         votes.start();
         new StatementService(environment, directory, operatorKey, store, replicas, follower, votes::hasBacklog).start();
+        new LedgerRelay(environment, directory).registerMethods();
         new RecordService(environment.getNetwork(), store.getTable(), replicas).start();
         new ExpiryService(environment, config, directory, store, replicas, formatGate).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);

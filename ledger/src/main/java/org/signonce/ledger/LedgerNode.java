@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogMirror;
@@ -118,6 +119,7 @@ public final class LedgerNode implements Node {
                         config.archiveDirectory(),
                         config.archiveFileBytes(),
                         config.localHistoryBytes()));
+        new LedgerRelay(environment, routing.directory()).registerMethods();
         replica = new HistoryReplica(environment, store);
         if (isPrimary) {
             startPrimary(store, replica);

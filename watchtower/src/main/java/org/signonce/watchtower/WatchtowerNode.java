@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.watchtower.VoteReport;
@@ -43,6 +44,7 @@ public final class WatchtowerNode implements Node {
 
     private final VoteIndex index;
     private final LedgerLink ledger;
+    private final LedgerRelay relay;
     private final OverlapDetector detector;
     private final PublicReportQueue publicReports;
     private final StorageScrubber scrubber;
@@ -71,6 +73,7 @@ public final class WatchtowerNode implements Node {
                     partition.primary().organization(), name -> new ReportSource(name, publicBytes));
         }
         this.index = new VoteIndex(environment.getRandom().nextLong(), config.maxRetentionMillis() / getTickMillis());
+        this.relay = new LedgerRelay(environment, directory);
         this.ledger = new LedgerLink(environment, directory, operators, this::addEvidence);
         this.detector =
                 new OverlapDetector(environment, networkId, operators, index, this::addEvidence, ledger::queryConflict);
@@ -95,6 +98,7 @@ public final class WatchtowerNode implements Node {
         scheduleTick();
 
         Network network = environment.getNetwork();
+        relay.registerMethods();
         network.register(WatchtowerMethods.REPORT_VOTES, this::handleReport);
         network.register(
                 WatchtowerMethods.READ_FEED, (_, query, responder) -> openedFeed.read(query, _ -> true, responder));
