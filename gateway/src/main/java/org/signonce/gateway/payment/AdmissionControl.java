@@ -26,6 +26,9 @@ public final class AdmissionControl {
     /** Other work yields once the mean of that wait exceeds this share of the deadline, before any payment fails. */
     private static final double CONGESTED_WAIT_SHARE = 0.05;
 
+    /** Other work stops growing once queues add this share of the deadline to the latency of accepted payments. */
+    private static final double MAX_DELAY_SHARE = 0.15;
+
     private static final double WAIT_GAIN = 0.1;
     private static final long MEMORY_MILLIS = 100;
     private static final int MAX_SUSPECT_PAYMENTS = 32;
@@ -37,6 +40,8 @@ public final class AdmissionControl {
     private final ClientLimiter suspectPayments = new ClientLimiter();
     private final ClientLimiter otherPayments = new ClientLimiter();
     private double meanWaitMillis;
+    private double meanDelayMillis;
+    private long delayedUntilMillis = Long.MIN_VALUE;
     private long queuedUntilMillis = Long.MIN_VALUE;
     private long refusingUntilMillis = Long.MIN_VALUE;
 
@@ -48,7 +53,7 @@ public final class AdmissionControl {
     record Permit(PaymentRequest request, PaymentOrigin origin, long startMillis, boolean isSuspect) {}
 
     /** Committees share no guarantors, so each has its own capacity. */
-    private record CommitteeLoad(PaymentQueue queue, LoadAdvisor advisor) {}
+    private record CommitteeLoad(PaymentQueue queue, LoadAdvisor advisor, QueueingDelayMeter delayMeter) {}
 
     public AdmissionControl(Environment environment, GatewayConfig config) {
         this.environment = environment;
@@ -66,6 +71,11 @@ public final class AdmissionControl {
         return environment.getMonotonicMillis() < queuedUntilMillis
                 || loadsByCommittee.values().stream().anyMatch(load -> load.queue.isLimiting())
                 || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
+    }
+
+    /** Returns whether payments have become slower, which precedes {@link #isCongested}. */
+    public boolean hasQueueingDelay() {
+        return environment.getMonotonicMillis() < delayedUntilMillis;
     }
 
     public int getMinWindowSize() {
@@ -120,7 +130,8 @@ public final class AdmissionControl {
                 attempt.getPayment().spend().committeeId(),
                 _ -> new CommitteeLoad(
                         new PaymentQueue(environment, config, listener),
-                        new LoadAdvisor(environment.getMonotonicMillis())));
+                        new LoadAdvisor(environment.getMonotonicMillis()),
+                        new QueueingDelayMeter()));
         load.advisor.recordAdmission();
         load.queue.addAttempt(attempt);
     }
@@ -137,6 +148,13 @@ public final class AdmissionControl {
         }
         GatewayCredential credential = request.credential();
         CommitteeLoad load = loadsByCommittee.get(request.payment().spend().committeeId());
+        if (load != null && outcome.isAccepted()) {
+            long delayMillis = load.delayMeter.measureDelayMillis(nowMillis, nowMillis - permit.startMillis);
+            meanDelayMillis += WAIT_GAIN * (delayMillis - meanDelayMillis);
+            if (meanDelayMillis > MAX_DELAY_SHARE * config.deadlineMillis()) {
+                delayedUntilMillis = nowMillis + MEMORY_MILLIS;
+            }
+        }
         if (credential != null && load != null && (outcome.isAccepted() || outcome.indicatesOverload())) {
             load.advisor.recordOutcome(nowMillis, credential.token().word0(), permit.origin.followedPercent(), outcome);
         }

@@ -2,12 +2,12 @@ package org.signonce.gateway.settlement;
 
 import java.time.Duration;
 import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.gateway.payment.QueueingDelayMeter;
 import org.signonce.runtime.Environment;
 
 /**
  * Limits the reversed spends of one committee that wait for votes, so that they use spare capacity and build only a short
- * queue in front of payments. As in LEDBAT (RFC 6817), the queueing delay is a round's latency minus the lowest recent
- * one, so distant or slow operators do not count as a queue. See journal/failed-taps.md.
+ * queue in front of payments. Distant or slow operators do not count as a queue. See journal/failed-taps.md.
  */
 final class CompletionWindow {
     private static final int MIN_SPENDS = 8;
@@ -15,21 +15,17 @@ final class CompletionWindow {
     private static final double MAX_SHARE = 0.375;
 
     private static final long MAX_QUEUEING_MILLIS = 50;
-    /** The lowest latency is taken over the current and the previous period of this length. */
-    private static final long BASE_PERIOD_MILLIS = 2_000;
 
     /** A round that waits for silent operators uses no capacity, so it leaves the window after this time. */
     private static final Duration MAX_SLOT_TIME = Duration.ofMillis(250);
 
     private final Environment environment;
     private final AdmissionControl admission;
+    private final QueueingDelayMeter delayMeter = new QueueingDelayMeter();
     private final int minLimit;
     private final int maxLimit;
     private int limit;
     private int inFlightCount;
-    private long periodIndex;
-    private long minLatencyMillis = Long.MAX_VALUE;
-    private long previousMinLatencyMillis = Long.MAX_VALUE;
 
     CompletionWindow(Environment environment, AdmissionControl admission) {
         this.environment = environment;
@@ -56,18 +52,6 @@ final class CompletionWindow {
         return slot;
     }
 
-    /** Returns the part of {@code latencyMillis} that exceeds the lowest recent latency. */
-    private long measureQueueingMillis(long latencyMillis) {
-        long index = Math.floorDiv(environment.getMonotonicMillis(), BASE_PERIOD_MILLIS);
-        if (index != periodIndex) {
-            previousMinLatencyMillis = index == periodIndex + 1 ? minLatencyMillis : Long.MAX_VALUE;
-            minLatencyMillis = Long.MAX_VALUE;
-            periodIndex = index;
-        }
-        minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
-        return latencyMillis - Math.min(minLatencyMillis, previousMinLatencyMillis);
-    }
-
     /** The share of one round. */
     final class Slot {
         private final int spendCount;
@@ -81,7 +65,7 @@ final class CompletionWindow {
         /** Over one round trip, the limit grows by half if answers were fast, and halves if they were slow. */
         void recordLatency(long latencyMillis) {
             int step = Math.ceilDiv(spendCount, 2);
-            if (measureQueueingMillis(latencyMillis) > MAX_QUEUEING_MILLIS) {
+            if (delayMeter.measureDelayMillis(environment.getMonotonicMillis(), latencyMillis) > MAX_QUEUEING_MILLIS) {
                 limit = Math.max(minLimit, limit - step);
             } else if (isLimitReached) {
                 limit = Math.min(maxLimit, limit + step);

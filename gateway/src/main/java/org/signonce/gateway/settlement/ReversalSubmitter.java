@@ -193,15 +193,20 @@ final class ReversalSubmitter {
             }
         }
 
+        private int computeNextBatchSize() {
+            AdmissionControl admission = dependencies.admission();
+            int share = ReversalLimits.computeCongestedShare(admission);
+            if (admission.isCongested()) {
+                return Math.max(maxBatchSize / 2, share);
+            }
+            return admission.hasQueueingDelay()
+                    ? Math.max(maxBatchSize - maxBatchSize / 4, share)
+                    : maxBatchSize + Math.ceilDiv(maxBatchSize, 8);
+        }
+
         private void startBatch() {
             List<Item> items = new ArrayList<>();
-            AdmissionControl admission = dependencies.admission();
-            maxBatchSize = Math.clamp(
-                    admission.isCongested()
-                            ? Math.max(maxBatchSize / 2, ReversalLimits.computeCongestedShare(admission))
-                            : maxBatchSize + maxBatchSize / 4,
-                    ReversalLimits.MIN_BATCH_SIZE,
-                    ReversalLimits.BATCH_SIZE);
+            maxBatchSize = Math.clamp(computeNextBatchSize(), ReversalLimits.MIN_BATCH_SIZE, ReversalLimits.BATCH_SIZE);
             while (items.size() < maxBatchSize && !reversals.isEmpty()) {
                 items.add(new Item(reversals.removeFirst()));
                 items.getLast().reversal.transitionToSubmitting();
