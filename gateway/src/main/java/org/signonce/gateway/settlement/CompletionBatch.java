@@ -1,6 +1,7 @@
 package org.signonce.gateway.settlement;
 
 import java.util.List;
+import org.signonce.protocol.LockProof;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
@@ -26,7 +27,9 @@ record CompletionBatch(List<ReversedSpend> spends) implements Encodable {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.write(signedSpend).writeList(locks);
+            // Version 1 holds only Merkle proofs. Whoever completes the spend fetches any other from the ledger.
+            boolean isEncodable = locks.stream().allMatch(lock -> lock.proof() instanceof LockProof.BatchInclusion);
+            writer.write(signedSpend).writeList(isEncodable ? locks : List.of());
         }
     }
 

@@ -13,13 +13,13 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.rpc.CallResult;
 
-/** Fetches the lock proofs that a reversal came without. Concurrent requests for one lock share a query. */
+/** Fetches the lock proofs that a reversal came without. Requests that wait for a call share the next one. */
 final class LockFetcher {
-    /** Half of the queries that the ledger allows one connection. */
-    private static final int MAX_CALLS_PER_PARTITION = 128;
+    private static final int MAX_CALLS_PER_PARTITION = 8;
 
     private final LedgerClient ledger;
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
@@ -69,24 +69,29 @@ final class LockFetcher {
 
         private void sendQueries() {
             while (callCount < MAX_CALLS_PER_PARTITION && !unsentQueries.isEmpty()) {
-                Query query = unsentQueries.removeFirst();
+                List<Query> queries = new ArrayList<>();
+                while (queries.size() < LedgerMethods.MAX_LOCK_REFERENCES && !unsentQueries.isEmpty()) {
+                    queries.add(unsentQueries.removeFirst());
+                }
                 callCount++;
                 ledger.proveLocks(
-                        ledger.getRouting().getSpendPartition(query.spend),
-                        List.of(query.lockId),
-                        result -> handleResult(query, result));
+                        ledger.getRouting().getSpendPartition(queries.getFirst().spend),
+                        queries.stream().map(Query::lockId).toList(),
+                        result -> handleResult(queries, result));
             }
         }
 
-        private void handleResult(Query query, CallResult<List<Optional<ProvenLock>>> result) {
+        private void handleResult(List<Query> queries, CallResult<List<Optional<ProvenLock>>> result) {
             callCount--;
             if (result instanceof CallResult.Success<List<Optional<ProvenLock>>>(List<Optional<ProvenLock>> locks)) {
-                finishQuery(query, locks.getFirst().orElse(null));
+                for (int index = 0; index < queries.size(); index++) {
+                    finishQuery(queries.get(index), locks.get(index).orElse(null));
+                }
             } else {
                 // Otherwise the queue would wait through one timeout per window while the partition is unreachable.
                 List<Query> failed = new ArrayList<>(unsentQueries);
                 unsentQueries.clear();
-                failed.addFirst(query);
+                failed.addAll(0, queries);
                 failed.forEach(failedQuery -> finishQuery(failedQuery, null));
             }
             sendQueries();
