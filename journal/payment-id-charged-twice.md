@@ -1,0 +1,27 @@
+# One payment ID was charged twice
+
+**Found by** independent testers (models). After an ordinary restart of one gateway, 125 of 200 second spends were accepted. After the loss of
+one disk while a peer was down, one was. Reading found a third case: a crash of the group within 100 ms of an acceptance.
+
+| Cause | Fix |
+|---|---|
+| A starting gateway pushed its whole table. Its peers took the entries that they had dropped for new ones, and dropped recent ones | A generation has an epoch, in the log and on the wire, and an entry joins its own epoch. A starting gateway pulls, and streams only new entries |
+| Nothing waited for the IDs, so an empty table answered "free" | A gateway assigns nothing, for itself or a peer, before it has copied them. A new disk needs both peers |
+| The log was written in the background | Both gateways sync the ID before the acceptance, in parallel with the outbox |
+| An old disk beside a peer that was down or isolated looks like two current disks | Until the third member is back, each payment first fetches its ID from the ledger |
+
+Waiting for the third member in the last case would be simpler. It would also keep a group down after a power loss that one machine does not
+survive. Where two peers disagree on an ID, a new disk marks it as contested: its lost vote may have been either one.
+
+**Cost.** A second fsync for each batch on both gateways, and twice the fingerprint traffic; neither was measured. Log records of version 2, and
+method 442. A new disk takes no payments while a peer is down. The two gateways of the last case need the ledger for each payment.
+
+**Still open.**
+
+- Groups do not compare IDs. Any gateway takes any payment, also while it reaches neither the ledger nor another group, so two groups cannot both
+  know. Guarantors cannot decide either, because two spends may have different committees. A fix needs a home group for each terminal, and ends failover between groups.
+- A group forgets an ID after 505,000 to 1,010,000 payments. Keeping all takes a disk index that grows by 55 GB a day at 40,000 payments a second. It was not built.
+- A member that runs 0.2.0 checks no claims, and one that runs 0.3.0 still pushes its table.
+- With an old disk and the other holder down, an ID is unknown if its certificate is only in that holder's outbox, or if it was assigned in the last second before both stopped.
+
+**Tests.** `RecentSpendsTest`, `PaymentIdRecoveryTest`, `FingerprintLogTest`.
