@@ -10,7 +10,7 @@
 | `operator leave` reported a release that it had not made | Its repetition bypassed the record, which stayed |
 | `node replace all` could not be repeated | A refusal in step 3 deleted the record |
 
-**Fix.** `CommandRun` has the logic once. It holds a record's lock until the command ends. Writing a result throws if stdout fails. The record is deleted
+**Fix.** `CommandExecution` has the logic once. It holds a record's lock until the command ends. Writing a result throws if stdout fails. The record is deleted
 last, in a shutdown hook that also sets exit code 0, so SIGINT cannot separate the two. A failure after the written result is a warning. A refusal does not
 end a half-done operation, and a wrong key does not end a resumed one. SIGKILL between the deletion and the exit still gives code 137 after a written result.
 

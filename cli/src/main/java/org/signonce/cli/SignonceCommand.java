@@ -18,7 +18,7 @@ import org.signonce.cli.cluster.OperatorCommand;
 import org.signonce.cli.cluster.PolicyCommand;
 import org.signonce.cli.cluster.ProcessCommands;
 import org.signonce.cli.cluster.ShardCommand;
-import org.signonce.cli.common.CommandRun;
+import org.signonce.cli.common.CommandExecution;
 import org.signonce.cli.common.ErrorReporter;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.demo.DemoCommand;
@@ -111,7 +111,7 @@ public final class SignonceCommand {
     /** Most commands have a default path under the working directory, so none runs in one that was not decoded. */
     private static int executeCommand(CommandLine.ParseResult parseResult, boolean ownsProcess) {
         CommandLine commandLine = parseResult.commandSpec().commandLine();
-        try (var run = new CommandRun()) {
+        try (var run = new CommandExecution()) {
             FileNames.requireDecodedWorkingDirectory();
             int exitCode =
                     run.executeCommand(() -> new CommandLine.RunLast().execute(parseResult), commandLine.getErr());
@@ -126,7 +126,7 @@ public final class SignonceCommand {
     }
 
     /** Deletes in a shutdown hook, so that SIGINT and SIGTERM either leave the retry record or cannot change the exit code. */
-    private static void exitAfterDeletion(CommandRun run) {
+    private static void exitAfterDeletion(CommandExecution run) {
         Runtime runtime = Runtime.getRuntime();
         runtime.addShutdownHook(new Thread(() -> {
             try {

@@ -202,9 +202,11 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
 
     /** Deletes the generated files, and the directory itself if that leaves it empty. */
     public void deleteFiles() throws IOException {
+        // A running console stops writing once this file is missing.
+        Files.deleteIfExists(getNetworkFile());
         Directories.deleteRecursively(getNodesDirectory());
         Directories.deleteRecursively(getOrganizationsDirectory());
-        Files.deleteIfExists(getNetworkFile());
+
         Files.deleteIfExists(directory.resolve(MANIFEST_FILE));
         if (Files.isDirectory(directory)) {
             // The commands of a later cluster in this directory must not resume this one's.

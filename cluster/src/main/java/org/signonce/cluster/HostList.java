@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,7 @@ public final class HostList {
     /** The last label is not a number, which tells a name from a mistyped address. */
     private static final Pattern HOST_NAME = Pattern.compile("(" + LABEL + "\\.)*(?![0-9]+\\.?$)" + LABEL + "\\.?");
 
+    private static final Pattern HEADER = Pattern.compile("(?i)host(name)?s?(\\s+(site|zone)s?)?");
     private static final Pattern LINE = Pattern.compile("(\\S+)(?:\\s+([A-Za-z][\\w-]*))?");
 
     /** {@code site} names the zone or data center, or is null if the list declares none. */
@@ -34,13 +38,20 @@ public final class HostList {
                 .map(line -> parseHost(file, line))
                 .toList();
         Map<String, Host> hostsByName = new HashMap<>();
+        Map<String, String> spellingsBySite = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (Host host : hosts) {
             if ((host.site == null) != (hosts.getFirst().site == null)) {
                 throw new IllegalArgumentException(
                         "%s: only one of '%s' and '%s' has a site; give one to every host or to none"
                                 .formatted(file, hosts.getFirst().name, host.name));
             }
-            if (!hostsByName.computeIfAbsent(host.name, _ -> host).equals(host)) {
+            if (host.site != null
+                    && !spellingsBySite.computeIfAbsent(host.site, site -> site).equals(host.site)) {
+                throw new IllegalArgumentException("%s: the sites '%s' and '%s' differ only in case; use one spelling"
+                        .formatted(file, spellingsBySite.get(host.site), host.site));
+            }
+            if (!Objects.equals(
+                    hostsByName.computeIfAbsent(host.name.toLowerCase(Locale.ROOT), _ -> host).site, host.site)) {
                 throw new IllegalArgumentException("%s: '%s' is in two sites".formatted(file, host.name));
             }
         }
@@ -63,6 +74,10 @@ public final class HostList {
     }
 
     private static Host parseHost(Path file, String line) {
+        if (HEADER.matcher(line).matches()) {
+            throw new IllegalArgumentException(
+                    "%s: '%s' is a header; remove it, or start it with #".formatted(file, line));
+        }
         Matcher matcher = LINE.matcher(line);
         if (!matcher.matches() || !isHost(matcher.group(1))) {
             throw new IllegalArgumentException(

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Arguments;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * The content of {@code node.json}. Paths are relative to the directory of that file.
@@ -43,6 +45,10 @@ public record NodeConfig(
         requireKey("data_directory", dataDirectory);
         requireKey("network_file", networkFile);
         requireKey("tls_file", tlsFile);
+        var _ = Endpoint.of(name, address);
+        if (httpPort != null) {
+            Arguments.requireInRange("http_port", httpPort, 0, 65_535);
+        }
     }
 
     /** Reads {@code file} and replaces the keys in {@code overrides}, such as those given on the command line. */

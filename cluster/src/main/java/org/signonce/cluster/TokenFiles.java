@@ -6,11 +6,11 @@ import java.nio.channels.FileLock;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.TokenAuthority;
-import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.Json;
 
 /**
@@ -55,23 +55,27 @@ public record TokenFiles(Path secretFile) {
         Json.write(getRevocationFile(), new Content(revocations));
     }
 
-    /** Appends {@code scope} to the list unless it occurs more than {@code previousCount} times, and writes that list to {@code copies} too. Other processes wait meanwhile. */
-    public void addRevocation(CredentialScope scope, long previousCount, List<TokenFiles> copies) throws IOException {
+    /** Adds what the list lacks of {@code revocations}, and writes that list to {@code copies} too. Other processes wait meanwhile. */
+    public void addRevocations(List<CredentialScope> revocations, List<TokenFiles> copies) throws IOException {
         Path lockFile = secretFile.resolveSibling(REVOCATION_FILE_NAME + ".lock");
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = channel.lock()) {
-            List<CredentialScope> revocations = new ArrayList<>(readRevocations());
-            if (Collections.frequency(revocations, scope) <= previousCount) {
-                revocations.add(scope);
-            }
-            writeRevocations(revocations);
-            copies.forEach(copy -> copy.writeRevocations(revocations));
+            List<CredentialScope> merged = mergeRevocations(readRevocations(), revocations);
+            writeRevocations(merged);
+            copies.forEach(copy -> copy.writeRevocations(merged));
         }
     }
 
-    /** Applies the list to {@code authority} now and once a second. Only the first read throws for an invalid file. */
-    public void watchRevocations(Environment environment, TokenAuthority authority) {
-        authority.setRevocations(readRevocations());
-        FileReloader.watchFile(environment, this::readRevocations, authority::setRevocations);
+    /** Extends {@code first} until it has each scope at least as often as {@code second} has it. */
+    public static List<CredentialScope> mergeRevocations(List<CredentialScope> first, List<CredentialScope> second) {
+        Map<CredentialScope, Integer> surplusCounts = new HashMap<>();
+        first.forEach(scope -> surplusCounts.merge(scope, 1, Integer::sum));
+        List<CredentialScope> merged = new ArrayList<>(first);
+        for (CredentialScope scope : second) {
+            if (surplusCounts.merge(scope, -1, Integer::sum) < 0) {
+                merged.add(scope);
+            }
+        }
+        return List.copyOf(merged);
     }
 }

@@ -47,5 +47,9 @@ class HostListTest {
                 .hasMessageContaining("to every host or to none");
         assertThatThrownBy(() -> HostList.read(Files.writeString(file, "a east\na west")))
                 .hasMessageContaining("'a' is in two sites");
+        assertThatThrownBy(() -> HostList.read(Files.writeString(file, "a paris\nb Paris")))
+                .hasMessageContaining("differ only in case");
+        assertThatThrownBy(() -> HostList.read(Files.writeString(file, "HOST SITE\na east")))
+                .hasMessageContaining("is a header");
     }
 }

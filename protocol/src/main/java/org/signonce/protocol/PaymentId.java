@@ -24,9 +24,18 @@ public record PaymentId(long terminalId, long nonceHigh, long nonceLow) implemen
                     "a payment ID is a decimal terminal ID, a hyphen and 32 hexadecimal digits");
         }
         return new PaymentId(
-                Long.parseLong(text, 0, nonceStart - 1, 10),
+                parseTerminalId(text, nonceStart - 1),
                 HexFormat.fromHexDigitsToLong(text, nonceStart, nonceStart + 16),
                 HexFormat.fromHexDigitsToLong(text, nonceStart + 16, nonceStart + 32));
+    }
+
+    private static long parseTerminalId(String text, int endIndex) {
+        try {
+            return Long.parseLong(text, 0, endIndex, 10);
+        } catch (NumberFormatException exception) {
+            throw new IllegalArgumentException(
+                    "the terminal ID in a payment ID must be a number from 0 to " + Long.MAX_VALUE, exception);
+        }
     }
 
     public static PaymentId readFrom(ByteReader reader) {

@@ -35,6 +35,7 @@ import org.signonce.protocol.crypto.NetworkId;
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("org.signonce");
     private static final DescribedPredicate<JavaClass> SERVERS = selectModules("guarantor ledger watchtower gateway");
     private static final String RATIS_ADAPTER = "org.signonce.guarantor.control.ratis..";

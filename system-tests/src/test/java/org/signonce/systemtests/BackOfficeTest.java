@@ -18,16 +18,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.TokenFiles;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PayoutTransfers;
+import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.RefundIds;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -164,6 +171,92 @@ class BackOfficeTest {
                 "both are paid",
                 () -> CLUSTER.getLedger().getAccount(first).balance() == 70
                         && CLUSTER.getLedger().getAccount(second).balance() == 30);
+    }
+
+    @Test
+    void revocationEndsStreamsAndSurvivesAnOutdatedList() throws Exception {
+        PublicKey account = merchant.key.getPublicKey();
+        HttpApiClient api = CLUSTER.closeAfterTest(new HttpApiClient(CLUSTER.getDeployment()));
+        var tokens = new TokenAuthority(CLUSTER.getDeployment().readTokenSecret());
+        Deployment deployment = CLUSTER.getDeployment();
+        List<NodeSpec> gateways = deployment.listNodes(Role.GATEWAY);
+        TokenFiles files = TokenFiles.ofAcquirer(deployment);
+        Object[] revoke = {"merchant", "revoke-key", "--merchant", account, "--terminal", 7};
+        String revoked = tokens.issueTerminalCredential(account, 7).toApiKey();
+        try (Stream<String> lines = api.openEvidenceStream(0, revoked, "none")) {
+            CompletableFuture<Long> end = CompletableFuture.supplyAsync(lines::count, Thread::startVirtualThread);
+            CLUSTER.runCommand(revoke).requireSuccess();
+            waitUntil("the stream ends", end::isDone);
+        }
+        String replacement =
+                files.readAuthority().issueTerminalCredential(account, 7).toApiKey();
+
+        files.writeRevocations(List.of());
+        gateways.forEach(node ->
+                TokenFiles.ofDirectory(deployment.getNodeDirectory(node)).writeRevocations(List.of()));
+        CLUSTER.getCluster().stopNodes(gateways);
+        Files.deleteIfExists(TokenFiles.ofDirectory(deployment.getDataDirectory(gateways.get(1)))
+                .getRevocationFile());
+        CLUSTER.getCluster().startAll(_ -> {});
+
+        assertThat(api.probeEvidenceStream(0, revoked)).isEqualTo(401);
+        waitUntil("a peer learns the list", () -> api.probeEvidenceStream(1, replacement) == 200);
+        CLUSTER.runCommand(revoke).requireSuccess();
+        waitUntil("the replacement is refused", () -> api.probeEvidenceStream(0, replacement) == 401);
+        assertThat(CLUSTER.runCommand(
+                                "merchant",
+                                "revoke-key",
+                                "--merchant",
+                                ClusterExtension.generateKey().getPublicKey())
+                        .stderr())
+                .contains("is no merchant of this acquirer");
+    }
+
+    @Test
+    void idWithAnInvisibleCharacterIsRefusedUnlessItIsStored() throws Exception {
+        NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
+        PublicKey account = merchant.key.getPublicKey();
+        PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
+        CLUSTER.issueFunds(account, 100);
+        Terminal terminal = CLUSTER.openTerminal(account);
+        Spend spend = JoinNetworkTest.payUntilAccepted(CLUSTER.createFundedWallet(1_000), terminal)
+                .spend();
+        String refundPath = "/v1/payments/" + spend.id() + "/refunds";
+        String storedId = "stored\u00A0";
+        var storedRefund = new RefundRequest(
+                new TokenAuthority(CLUSTER.getDeployment().readTokenSecret()).issueMerchantCredential(account),
+                spend,
+                RefundIds.hashText(networkId, storedId),
+                1);
+        waitUntil("the refund is stored", () -> terminal.refund(storedRefund).refusal() == null);
+        waitUntil(
+                "the refund is listed", () -> !readEvents("--type", "refunded").isEmpty());
+        long nonce = PayoutTransfers.computeNonce(networkId, storedId);
+        var transfer = SignedOperation.sign(networkId, new Operation.Transfer(recipient, 5), nonce, merchant.key);
+        CLUSTER.getLedger()
+                .apply(
+                        new Operation.AddNote(
+                                account,
+                                PayoutTransfers.createSubject(nonce),
+                                PayoutTransfers.computeDigest(networkId, List.of(transfer))),
+                        CLUSTER.getDeployment().readReversalKey());
+
+        for (String id : List.of("week-1\u00A0", " week-1", "week-1\r", "week\u200B-1", "week-\uFFFD")) {
+            merchant.call("/v1/payouts", signPayout(CLUSTER, merchant.key, id, recipient, 5))
+                    .requireError(400, "invalid_parameter", "payout_id");
+            merchant.call(refundPath, Map.of("refund_id", id, "amount", 1))
+                    .requireError(400, "invalid_parameter", "refund_id");
+        }
+
+        assertThat(merchant.call(refundPath, Map.of("refund_id", storedId, "amount", 1))
+                        .requireSuccess()
+                        .get("refunded_amount")
+                        .asLong())
+                .isEqualTo(1);
+        for (String id : List.of(storedId, "semaine\u00A0é")) {
+            merchant.call("/v1/payouts", signPayout(CLUSTER, merchant.key, id, recipient, 5))
+                    .requireSuccess();
+        }
     }
 
     /** The report is larger than the sockets' buffers, so the gateway needs the ledger again after the client resumes. */

@@ -67,6 +67,9 @@ class ClusterLifeCycleTest {
             assertThat(Json.parse("status", NodeProbe.fetchPage(node, "/status"), JsonNode.class))
                     .hasSizeGreaterThan(1);
         }
+        // Ctrl-C at a later command reaches the nodes that it has started.
+        Processes.runProcess(directory, "sh", "-c", "kill -INT $(cat nodes/watchtower-0/node.pid) && sleep 1");
+        assertThat(listStates()).containsOnly("ready");
         assertAlertRulesUseExportedMetrics(deployment);
         assertThat(runCommand("start", "--config", deployment.getConfigFile(deployment.getNode("operator-0-0")))
                         .stderr())

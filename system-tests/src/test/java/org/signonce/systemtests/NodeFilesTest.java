@@ -100,6 +100,52 @@ class NodeFilesTest {
     }
 
     @Test
+    void initRefusesValuesThatStartCannotUse() throws IOException {
+        String config = Files.readString(configFile);
+        Files.writeString(configFile, config.replace("127.0.0.1:7100", "127.0.0.1"));
+        assertRefused(runCommand("init", "--config", configFile), "address must be host:port");
+
+        Files.writeString(configFile, config.replace("\"data\"", "\"~/data\""));
+        assertRefused(runCommand("init", "--config", configFile), "only a shell expands");
+    }
+
+    @Test
+    void startWithoutTheVoteLogExitsWithTheCodeThatIsNotRestarted() throws Exception {
+        Topology topology = Json.parse("topology", ClusterLifeCycleTest.TOPOLOGY, Topology.class);
+        try (LocalCluster local = LocalCluster.create(directory.resolve("local"), topology)) {
+            String output = Processes.runProcess(
+                    Path.of(".."),
+                    "bash",
+                    "-c",
+                    "rm $0/data/guarantor.*.log; SIGNONCE_SKIP_BUILD=1 SIGNONCE_JAVA_OPTS=-Xmx256m ./signonce start --config $0/node.json 2>&1 | cat; echo \"exit code $PIPESTATUS\"",
+                    local.getDeployment().getNodesDirectory().resolve("operator-0-0"));
+
+            assertThat(output).contains("exit code 2");
+        }
+    }
+
+    /** A young generation that exceeds the heap makes the JVM log a warning. */
+    @Test
+    void warningOfTheJvmStaysOutOfTheResult() throws Exception {
+        Path resultFile = directory.resolve("result.json");
+
+        String stderr = Processes.runProcess(
+                Path.of(".."),
+                "bash",
+                "-c",
+                "SIGNONCE_SKIP_BUILD=1 SIGNONCE_JAVA_OPTS='-Xmx128m -Xmn256m' ./signonce version --output json 2>&1 >$0 | cat",
+                resultFile);
+
+        assertThat(stderr).contains("[warning]");
+        assertThat(resultFile).content().startsWith("{").hasLineCount(1);
+    }
+
+    @Test
+    void demoRefusesToKeepAnotherClusterRunning() {
+        assertRefused(runCommand("demo", "--cluster", cluster, "--keep-running"), "omit it or --cluster");
+    }
+
+    @Test
     void aKeyFileThatOthersCanReadIsRefused() throws IOException {
         Files.setPosixFilePermissions(
                 configFile.resolveSibling("signing.key"), PosixFilePermissions.fromString("rw-r--r--"));

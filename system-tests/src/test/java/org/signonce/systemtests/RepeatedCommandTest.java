@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -135,7 +136,20 @@ class RepeatedCommandTest {
         assertThat(fetchStatus(acme).get("shards")).hasSize(shardCount);
 
         repeatOperatorCommand(acme, "node", "replace", "acme-3");
+        Deployment outdated = Deployment.load(acme.directory());
         repeatOperatorCommand(acme, "node", "add");
+        Deployment current = Deployment.load(acme.directory());
+        outdated.saveManifest();
+        assertThat(acme.runCommand("node", "add").stderr()).contains("lacks the nodes at");
+        assertThat(Deployment.load(acme.directory()).nodes()).isEqualTo(outdated.nodes());
+        acme.runCommand(
+                        "node",
+                        "recover",
+                        "acme-5",
+                        current.getNode("acme-5").toEndpoint().toAddress())
+                .requireSuccess();
+        assertThat(acme.runCommand("node", "add", "acme-5", "--host=127.0.0.2").stderr())
+                .contains("keeps its host");
         List<String> expectedNames = List.of("acme-0", "acme-1", "acme-2", "acme-4", "acme-5");
         assertThat(fetchStatus(acme).get("nodes").findValuesAsText("node_id")).hasSameElementsAs(expectedNames);
         assertThat(Deployment.load(acme.directory()).nodes())
@@ -151,6 +165,20 @@ class RepeatedCommandTest {
                         .parseStdout()
                         .findValuesAsText("state"))
                 .containsOnlyOnce("revoked");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void genesisOperatorAnnouncesBesideAnotherOperatorsFile() throws Exception {
+        Path foreignFile = JoinedOperator.generateFiles(CLUSTER, "applicant").getPublicFile();
+        Path copy = Files.copy(foreignFile, cluster.resolve("operator.json"));
+
+        assertThat(CLUSTER.runCommand("certificate", "replace-ca")
+                        .requireSuccess()
+                        .stderr())
+                .doesNotContain("not registered");
+
+        assertThat(copy).hasSameTextualContentAs(foreignFile);
     }
 
     private static JsonNode fetchStatus(JoinedOperator operator) {

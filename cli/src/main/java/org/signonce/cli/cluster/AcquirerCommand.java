@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
-import org.signonce.cli.common.CommandRun;
+import org.signonce.cli.common.CommandExecution;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
@@ -97,7 +97,7 @@ public final class AcquirerCommand {
         Path keyFile = options.getReversalKeyFile();
         Path nextKeyFile = keyFile.resolveSibling(keyFile.getFileName() + ".next");
         NetworkDirectory network = options.network.readNetwork();
-        CommandRun.acquireLock(
+        CommandExecution.acquireLock(
                 keyFile.toAbsolutePath().resolveSibling("."), "rotate-key", "another 'acquirer rotate-key'");
         boolean isResumed = Files.exists(nextKeyFile);
         try (Ledger ledger = Ledger.connect(network)) {
@@ -128,7 +128,7 @@ public final class AcquirerCommand {
                                     newKey.toChecksummedHex(),
                                     keyFile,
                                     isResumed ? "\nThis completed an earlier rotation." : ""));
-            CommandRun.completeOperation(nextKeyFile);
+            CommandExecution.completeOperation(nextKeyFile);
         }
     }
 

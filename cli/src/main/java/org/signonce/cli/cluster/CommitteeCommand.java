@@ -80,6 +80,7 @@ public final class CommitteeCommand {
                     .map(name -> RegistryClient.findOperatorKey(names, name))
                     .toList();
             var committee = new Committee(committeeId, keys, quorum.threshold());
+            CommitteeGuard.requireQuorum(registry.fetchRegistry(), committee, "choose other --operators");
             options.runOnce(null, List.of("committee register", committee), retry -> {
                 long height = submitRegistration(registry, committee, retry.getNonce(), options.readIssuerKey());
                 options.output.printResult(

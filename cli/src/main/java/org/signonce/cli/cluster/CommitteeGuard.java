@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.signonce.cluster.CommitteeQuorum;
 import org.signonce.cluster.CommitteeStates;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
@@ -35,15 +36,28 @@ final class CommitteeGuard {
         }
     }
 
+    /** Refuses a new committee that could never certify, because the votes of convicted operators do not count. */
+    static void requireQuorum(Registry registry, Committee committee, String remedy) {
+        if (!canCertify(registry, committee)) {
+            throw new IllegalArgumentException(
+                    "nothing was changed: the new %s committee would have too few members that are not convicted; %s"
+                            .formatted(CommitteeQuorum.of(committee), remedy));
+        }
+    }
+
     private static List<Committee> listCommittees(Registry registry, NetworkPolicy policy, CommitteeState state) {
-        Set<PublicKey> convicted =
-                registry.convictions().stream().map(Evidence::operator).collect(Collectors.toSet());
         return registry.committees().stream()
                 .filter(committee -> CommitteeStates.getState(policy, committee.id()) == state)
-                .filter(committee -> committee.operators().stream()
-                                .filter(key -> !convicted.contains(key))
-                                .count()
-                        >= committee.threshold())
+                .filter(committee -> canCertify(registry, committee))
                 .toList();
+    }
+
+    private static boolean canCertify(Registry registry, Committee committee) {
+        Set<PublicKey> convicted =
+                registry.convictions().stream().map(Evidence::operator).collect(Collectors.toSet());
+        return committee.operators().stream()
+                        .filter(key -> !convicted.contains(key))
+                        .count()
+                >= committee.threshold();
     }
 }

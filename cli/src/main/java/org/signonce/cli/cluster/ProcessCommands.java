@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.OptionVariables;
 import org.signonce.cli.common.Output;
@@ -13,6 +14,8 @@ import org.signonce.cluster.node.NodeContext;
 import org.signonce.cluster.node.NodeInitializer;
 import org.signonce.cluster.node.NodeInitializer.Mode;
 import org.signonce.cluster.process.NodeRunner;
+import org.signonce.runtime.storage.CorruptDataException;
+import org.signonce.runtime.storage.MissingDataException;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -130,7 +133,13 @@ public final class ProcessCommands {
 
         @Override
         public void run() {
-            NodeRunner.run(options.loadContext(), NodeContext::createNode);
+            try {
+                NodeRunner.run(options.loadContext(), NodeContext::createNode);
+            } catch (MissingDataException | CorruptDataException exception) {
+                // A restart cannot repair the directory, and a supervisor does not restart after this code.
+                throw new CommandException(
+                        ExitCode.USAGE, "invalid_data_directory", String.valueOf(exception.getMessage()));
+            }
         }
     }
 }

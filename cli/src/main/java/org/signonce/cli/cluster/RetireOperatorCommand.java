@@ -13,6 +13,7 @@ import org.signonce.cluster.CommitteeQuorum;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import picocli.CommandLine.Command;
@@ -54,23 +55,20 @@ final class RetireOperatorCommand implements Callable<Integer> {
             PublicKey successor = successorName == null ? null : RegistryClient.findOperatorKey(names, successorName);
             List<Integer> committeeIds =
                     BondView.fetch(registry, name, operator).unretiredCommitteeIds();
+            Registry current = registry.fetchRegistry();
+            // Every successor is checked before the first change.
+            List<Committee> plans = current.committees().stream()
+                    .filter(committee -> committeeIds.contains(committee.id()))
+                    .map(committee -> planSuccessor(current, committee, operator, successor))
+                    .toList();
             var text = new StringBuilder();
-            for (Committee committee : registry.fetchRegistry().committees()) {
-                if (committeeIds.contains(committee.id())) {
-                    List<PublicKey> members = Stream.concat(
-                                    committee.operators().stream(), Stream.ofNullable(successor))
-                            .filter(member -> !member.equals(operator))
-                            .distinct()
-                            .toList();
-                    Committee next = findOrRegisterCommittee(
-                            registry, members, chooseQuorum(committee, members.size()), issuerKey);
-                    registry.applyOperation(new Operation.RetireCommittee(committee.id()), issuerKey);
-                    text.append("Replaced committee %d by %d, %s.%n"
-                            .formatted(
-                                    committee.id(),
-                                    next.id(),
-                                    CommitteeQuorum.of(next).describeTolerance()));
-                }
+            for (Committee plan : plans) {
+                Committee next =
+                        findOrRegisterCommittee(registry, plan.operators(), CommitteeQuorum.of(plan), issuerKey);
+                registry.applyOperation(new Operation.RetireCommittee(plan.id()), issuerKey);
+                text.append("Replaced committee %d by %d, %s.%n"
+                        .formatted(
+                                plan.id(), next.id(), CommitteeQuorum.of(next).describeTolerance()));
             }
             BondView bond = BondView.fetch(registry, name, operator);
             options.output.printResult(
@@ -78,6 +76,22 @@ final class RetireOperatorCommand implements Callable<Integer> {
                     text + "%s can leave %s.".formatted(name, bond.describeRelease()));
         }
         return ExitCode.OK;
+    }
+
+    /** Returns the successor's terms under the ID of {@code committee}. */
+    private Committee planSuccessor(
+            Registry registry, Committee committee, PublicKey operator, @Nullable PublicKey successor) {
+        List<PublicKey> members = Stream.concat(committee.operators().stream(), Stream.ofNullable(successor))
+                .filter(member -> !member.equals(operator))
+                .distinct()
+                .toList();
+        var plan = new Committee(
+                committee.id(), members, chooseQuorum(committee, members.size()).threshold());
+        CommitteeGuard.requireQuorum(
+                registry,
+                plan,
+                "pass a --successor that is not convicted, or use 'committee register' and 'committee retire'");
+        return plan;
     }
 
     private CommitteeQuorum chooseQuorum(Committee previous, int size) {

@@ -19,7 +19,7 @@ import org.signonce.runtime.config.Json;
  * its first effect until it has reported a success or a refusal. One run at a time uses a record.
  */
 public final class RetryRecord {
-    private static final Set<String> WRONG_KEY_CODES = Set.of("unauthorized", "unauthenticated");
+    private static final Set<String> WRONG_KEY_CODES = Set.of("unauthorized", "unauthenticated", "forbidden");
 
     private final Path file;
     private final boolean isResumed;
@@ -42,7 +42,7 @@ public final class RetryRecord {
     public static <E extends Exception> void runOnce(Path directory, List<?> arguments, Output output, Action<E> action)
             throws IOException, E {
         UUID digest = UUID.nameUUIDFromBytes(arguments.toString().getBytes(StandardCharsets.UTF_8));
-        CommandRun.acquireLock(directory, digest.toString(), "an equal command");
+        CommandExecution.acquireLock(directory, digest.toString(), "an equal command");
         RetryRecord retry = new RetryRecord(directory.resolve(".retry-v1-" + digest + ".json"));
         if (retry.isResumed) {
             output.printProgress("Resuming an unfinished run of this command; together they have one effect.");
@@ -55,7 +55,7 @@ public final class RetryRecord {
             }
             throw exception;
         }
-        CommandRun.completeOperation(retry.file);
+        CommandExecution.completeOperation(retry.file);
     }
 
     /** Declares that the operation has had an effect, so that only a success of this run ends it. */

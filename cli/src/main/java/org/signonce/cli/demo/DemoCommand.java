@@ -38,6 +38,10 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (clusterDirectory != null && keepsRunning) {
+            throw new IllegalArgumentException(
+                    "--keep-running applies to the demo's own cluster; omit it or --cluster");
+        }
         try (var directory = new DemoDirectory(output::printProgress)) {
             if (clusterDirectory != null) {
                 runScript(Deployment.load(clusterDirectory), directory.getPath());

@@ -32,7 +32,11 @@ import org.signonce.runtime.rpc.Endpoint;
 final class ApiClient implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RESPONSE_TIMEOUT = RETRY_TIMEOUT.dividedBy(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    /** Exceeds the 90 s for which a gateway's report waits for the ledger. */
+    private static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofSeconds(120);
+
     private static final int HTTP_PORT_OFFSET = 2;
 
     private final List<URI> urls;
@@ -40,6 +44,10 @@ final class ApiClient implements AutoCloseable {
     private final Output output;
     private final HttpClient client;
     private int urlIndex;
+
+    private interface BodyReader<T> {
+        T readBody(InputStream body) throws IOException;
+    }
 
     /** Without {@code urls}, it calls the gateways of {@code network}. */
     ApiClient(NetworkDirectory network, List<URI> urls, GatewayCredential credential, Output output)
@@ -70,13 +78,21 @@ final class ApiClient implements AutoCloseable {
     }
 
     /** Sends a GET if {@code body} is null, and otherwise a POST. */
-    JsonNode fetchJson(String path, @Nullable Object body) throws IOException, InterruptedException {
-        try (InputStream input = openResponse(path, body)) {
-            return Json.getMapper().readTree(input);
-        }
+    JsonNode fetchJson(String path, @Nullable Object body) throws InterruptedException {
+        return sendRequest(path, body, ApiClient::readJson);
     }
 
     InputStream openResponse(String path, @Nullable Object body) throws InterruptedException {
+        return sendRequest(path, body, input -> new TimedInputStream(input, DOWNLOAD_IDLE_TIMEOUT));
+    }
+
+    private static JsonNode readJson(InputStream body) throws IOException {
+        try (var input = new TimedInputStream(body, RESPONSE_TIMEOUT)) {
+            return Json.getMapper().readValue(input, JsonNode.class);
+        }
+    }
+
+    private <T> T sendRequest(String path, @Nullable Object body, BodyReader<T> reader) throws InterruptedException {
         long startNanos = System.nanoTime();
         for (int attempt = 0; ; attempt++) {
             String failure;
@@ -84,7 +100,7 @@ final class ApiClient implements AutoCloseable {
                 HttpResponse<InputStream> response =
                         client.send(createRequest(path, body), HttpResponse.BodyHandlers.ofInputStream());
                 if (response.statusCode() == 200) {
-                    return response.body();
+                    return reader.readBody(response.body());
                 }
                 failure = readServerFailure(response);
             } catch (IOException _) {
@@ -109,7 +125,7 @@ final class ApiClient implements AutoCloseable {
 
     private HttpRequest createRequest(String path, @Nullable Object body) {
         HttpRequest.Builder builder = HttpRequest.newBuilder(urls.get(urlIndex).resolve(path))
-                .timeout(RETRY_TIMEOUT.dividedBy(2))
+                .timeout(RESPONSE_TIMEOUT)
                 .header("Authorization", "Bearer " + credential.toApiKey());
         return body == null
                 ? builder.build()
@@ -120,7 +136,7 @@ final class ApiClient implements AutoCloseable {
 
     /** Returns the message of a 5xx response, and throws the error of any other. */
     private static String readServerFailure(HttpResponse<InputStream> response) throws IOException {
-        JsonNode error = Json.getMapper().readTree(response.body()).path("error");
+        JsonNode error = readJson(response.body()).path("error");
         String message = error.path("message").asText("HTTP status " + response.statusCode());
         if (response.statusCode() >= 500) {
             return message;

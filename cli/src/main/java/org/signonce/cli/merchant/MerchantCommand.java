@@ -2,14 +2,12 @@ package org.signonce.cli.merchant;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
-import org.signonce.cli.common.RetryRecord;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
@@ -36,6 +34,7 @@ import picocli.CommandLine.Option;
             ReportCommand.class,
             PayoutCommand.class,
             CommitteesCommand.class,
+            RevokeKeyCommand.class,
             RevokeReversalKeyCommand.class
         },
         description = "Register a merchant, manage its API keys, read its payments and account, and pay out.")
@@ -70,6 +69,16 @@ public final class MerchantCommand {
                 description = "The acquirer's token.secret, beside its revocations.json. Default: the local cluster's.")
         private @Nullable Path secretFile;
 
+        CredentialScope getScope() throws IOException {
+            return new CredentialScope(getMerchant(network, merchantHex), terminalId);
+        }
+
+        /** Returns null if {@code --token-secret} is given. */
+        @Nullable
+        Deployment findDeployment() throws IOException {
+            return secretFile != null ? null : network.loadLocalCluster("--token-secret");
+        }
+
         TokenFiles getTokenFiles() throws IOException {
             return secretFile != null
                     ? new TokenFiles(secretFile)
@@ -78,10 +87,10 @@ public final class MerchantCommand {
 
         /** Returns the gateways' copies in the cluster directory, or none if {@code --token-secret} is given. */
         List<TokenFiles> listGatewayFiles() throws IOException {
-            if (secretFile != null) {
+            Deployment deployment = findDeployment();
+            if (deployment == null) {
                 return List.of();
             }
-            Deployment deployment = network.loadLocalCluster("--token-secret");
             return deployment.listNodes(Role.GATEWAY).stream()
                     .map(node -> TokenFiles.ofDirectory(deployment.getNodeDirectory(node)))
                     .toList();
@@ -144,35 +153,6 @@ public final class MerchantCommand {
             AtomicFiles.writePrivate(apiKeyFile, credential.toApiKey() + "\n");
             output.printResult(Map.of("merchant", merchant, "file", apiKeyFile.toString()), "Wrote " + apiKeyFile);
         }
-    }
-
-    @Command(
-            name = "revoke-key",
-            description = "Revoke one API key; 'api-key' then issues its replacement. The acquirer runs this.")
-    void revokeApiKey(@Mixin ApiKeyOptions options, @Mixin Output output) throws IOException {
-        TokenFiles files = options.getTokenFiles();
-        var scope = new CredentialScope(getMerchant(options.network, options.merchantHex), options.terminalId);
-        Path directory = files.secretFile().toAbsolutePath().resolveSibling(".");
-        var _ = files.readRevocations();
-        RetryRecord.runOnce(directory, List.of("merchant revoke-key", scope), output, retry -> {
-            long previousCount = retry.storeIfAbsent(
-                    "revocation_count", Long.class, (long) Collections.frequency(files.readRevocations(), scope));
-            files.addRevocation(scope, previousCount, options.listGatewayFiles());
-            output.printResult(
-                    Map.of(
-                            "merchant",
-                            scope.merchant(),
-                            "file",
-                            files.getRevocationFile().toString(),
-                            "resumed",
-                            retry.isResumed()),
-                    "Revoked. Copy %s to each gateway that runs on another machine.%s"
-                            .formatted(
-                                    files.getRevocationFile(),
-                                    retry.isResumed()
-                                            ? "\nThis completed an earlier revocation. To revoke a key that was issued since then, run the command again."
-                                            : ""));
-        });
     }
 
     @Command(name = "endpoints", description = "Print the URLs of a local cluster's HTTP API, one per gateway.")

@@ -30,6 +30,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
@@ -58,6 +59,7 @@ final class ClusterMonitor implements AutoCloseable {
     private final Deque<Snapshot.Sample> samples = new ArrayDeque<>();
     private final Set<PublicKey> accusedOperatorKeys = ConcurrentHashMap.newKeySet();
     private final DoubleSpendCounter doubleSpends = new DoubleSpendCounter();
+    private final OperationHistory operationHistory = new OperationHistory();
     private final IncidentLog incidents;
     private Deployment deployment;
     private volatile Feed feed = new Feed(0, List.of());
@@ -87,10 +89,13 @@ final class ClusterMonitor implements AutoCloseable {
             ledger.requestPaymentSample();
         }
         if (snapshot == null || System.nanoTime() - sampledNanos >= MIN_SAMPLE_INTERVAL.toNanos()) {
+            requireSameNetwork();
             // Reloading includes the nodes that other commands added.
             deployment = Deployment.load(deployment.directory());
             sampledNanos = System.nanoTime();
             boolean isComplete = pollSources(isForPage);
+            // The directory may have been deleted meanwhile, and saving an incident would create it again.
+            requireSameNetwork();
             recordSample();
             snapshot = createSnapshot(isComplete);
         }
@@ -107,6 +112,18 @@ final class ClusterMonitor implements AutoCloseable {
         operatorPollers.values().forEach(Poller::awaitQuery);
         admins.values().forEach(OperatorAdmin::close);
         environment.close();
+    }
+
+    private void requireSameNetwork() {
+        if (!Files.exists(deployment.getNetworkFile())
+                || !deployment
+                        .readNetworkDirectory()
+                        .parameters()
+                        .networkId()
+                        .equals(network.parameters().networkId())) {
+            throw new ConfigException(
+                    "the network of this console has been deleted; start the console again for a new one", null);
+        }
     }
 
     private void addEvidence(Evidence evidence) {
@@ -204,6 +221,7 @@ final class ClusterMonitor implements AutoCloseable {
         List<Snapshot.OperatorView> operators = deployment.listOperatorNames().stream()
                 .map(name -> HealthRules.describeOperator(
                         name, findStatus(name), describeNodes(name), convicted.contains(name)))
+                .map(operationHistory::addEarlierOperations)
                 .toList();
         List<Snapshot.NodeView> nodes =
                 deployment.nodes().stream().map(this::describeNode).toList();
@@ -285,7 +303,7 @@ final class ClusterMonitor implements AutoCloseable {
         if (!poller.hasFinished()) {
             return new Snapshot.NodeView(node.name(), node.role(), node.organization(), Health.UNKNOWN, "checking");
         }
-        String state = Objects.requireNonNullElse(poller.getValue(), "no answer");
+        String state = Objects.requireNonNullElse(poller.getValue(), HealthRules.NO_ANSWER);
         return new Snapshot.NodeView(
                 node.name(), node.role(), node.organization(), state.equals(READY) ? Health.OK : Health.FAILED, state);
     }

@@ -21,7 +21,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeLayout;
+import org.signonce.protocol.api.gateway.SpendText;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
@@ -69,6 +71,7 @@ public final class ConsoleServer implements AutoCloseable {
             Thread.ofPlatform().name("console-watch").daemon().factory());
     private final Semaphore lookupPermits = new Semaphore(MAX_LOOKUPS);
     private final ClusterMonitor monitor;
+    private final NetworkId networkId;
 
     /** Listens on a free loopback port. */
     public ConsoleServer(Deployment deployment) throws IOException {
@@ -80,6 +83,7 @@ public final class ConsoleServer implements AutoCloseable {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         token = HexFormat.of().formatHex(secret);
+        networkId = deployment.readNetworkDirectory().parameters().networkId();
         server = HttpServer.create(address, 0);
         monitor = new ClusterMonitor(deployment);
         server.setExecutor(requestThreads);
@@ -155,15 +159,20 @@ public final class ConsoleServer implements AutoCloseable {
     private Response takeSnapshot() {
         try {
             return createJson(200, monitor.takeSnapshot(/* isForPage= */ true));
-        } catch (IOException | ConfigException _) {
-            return createError(503, "unavailable", "the console cannot read its cluster directory; see its log");
+        } catch (IOException | ConfigException exception) {
+            return createError(
+                    503, "unavailable", "the console cannot read its cluster directory: " + exception.getMessage());
         }
     }
 
     private Response findPayment(String id) {
         PaymentQuery query;
         try {
-            query = PaymentQuery.parseId(null, id);
+            query = PaymentQuery.parseId(
+                    null,
+                    id.startsWith(SpendText.PREFIX)
+                            ? SpendText.parseSpend(networkId, id).id().toString()
+                            : id);
         } catch (IllegalArgumentException exception) {
             return createError(400, "invalid_argument", String.valueOf(exception.getMessage()));
         }

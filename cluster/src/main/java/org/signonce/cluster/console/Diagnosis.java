@@ -20,7 +20,6 @@ final class Diagnosis {
     /** Rates are judged over this time. */
     static final long WINDOW_MILLIS = 10_000;
 
-    private static final double LATENCY_LIMIT_MILLIS = 300;
     private static final double MAX_BACKLOG_AGE_SECONDS = 60;
     private static final double MIN_FAILED_COUNT = 3;
     private static final int DEGRADED_PERCENT = 1;
@@ -107,12 +106,18 @@ final class Diagnosis {
             return;
         }
         checkFailures(window);
-        if (holdsForMost(window, rates -> rates.p99Millis() != null && rates.p99Millis() > LATENCY_LIMIT_MILLIS)) {
+        double slow = window.stream()
+                .mapToDouble(GatewayActivity.Rates::slowPerSecond)
+                .sum();
+        if (isSignificant(slow, window) && 100 * slow > DEGRADED_PERCENT * sumAccepted(window)) {
             addProblem("Payments", "slow", Health.DEGRADED, "more than 1% take longer than 300 ms");
         }
         GatewayActivity.Rates newest = window.getLast();
         long refusedPercent = 100 - Math.round(newest.admitPercent());
-        if (refusedPercent > 0 && holdsForMost(window, rates -> rates.admitPercent() < 100)) {
+        // Without a quorum payments pile up, so the gateways' advice is an effect of that problem.
+        boolean lacksQuorum = problems.stream()
+                .anyMatch(problem -> problem.kind().equals("quorum") && problem.health() == Health.FAILED);
+        if (refusedPercent > 0 && !lacksQuorum && holdsForMost(window, rates -> rates.admitPercent() < 100)) {
             addShare(
                     "overload",
                     refusedPercent,
@@ -130,15 +135,23 @@ final class Diagnosis {
         double failed = window.stream()
                 .mapToDouble(GatewayActivity.Rates::failedPerSecond)
                 .sum();
-        double accepted = window.stream()
-                .mapToDouble(GatewayActivity.Rates::acceptedPerSecond)
-                .sum();
-        if (failed / window.size() * (double) WINDOW_MILLIS / 1e3 >= MIN_FAILED_COUNT) {
+        double accepted = sumAccepted(window);
+        if (isSignificant(failed, window)) {
             long percent = (long) (100 * failed / (failed + accepted));
             String code = Collections.max(failures.entrySet(), Map.Entry.comparingByValue())
                     .getKey();
             addShare("failures", percent, "%d%% fail, most often with %s".formatted(percent, code));
         }
+    }
+
+    private static double sumAccepted(List<GatewayActivity.Rates> window) {
+        return window.stream()
+                .mapToDouble(GatewayActivity.Rates::acceptedPerSecond)
+                .sum();
+    }
+
+    private static boolean isSignificant(double rateSum, List<GatewayActivity.Rates> window) {
+        return rateSum / window.size() * (double) WINDOW_MILLIS / 1e3 >= MIN_FAILED_COUNT;
     }
 
     private static boolean holdsForMost(
@@ -148,7 +161,8 @@ final class Diagnosis {
 
     private void addShare(String kind, long percent, String message) {
         if (percent >= DEGRADED_PERCENT) {
-            addProblem("Payments", kind, percent >= FAILING_PERCENT ? Health.FAILED : Health.DEGRADED, message);
+            problems.add(new Problem(
+                    "Payments", kind, percent >= FAILING_PERCENT ? Health.FAILED : Health.DEGRADED, message, percent));
         }
     }
 

@@ -14,6 +14,9 @@ import org.signonce.protocol.RefusalCode;
 
 /** Turns consecutive {@code /metrics} pages of one gateway into rates. Not thread-safe. */
 final class GatewayActivity {
+    /** One of the bounds of the latency histogram. */
+    private static final double LATENCY_LIMIT_SECONDS = 0.3;
+
     private static final String PAYMENTS = "signonce_gateway_payments_total{";
     private static final String BACKLOG_AGE = "signonce_gateway_backlog_age_seconds";
     private static final String ADMIT_PERCENT = "signonce_gateway_admit_percent";
@@ -45,12 +48,14 @@ final class GatewayActivity {
     /**
      * The sum over gateways.
      *
+     * @param slowPerSecond the acceptances that took longer than 300 ms
      * @param admitPercent the mean share of their taps that terminals are advised to take
      */
     record Rates(
             double acceptedPerSecond,
             double conflictsPerSecond,
             double failedPerSecond,
+            double slowPerSecond,
             Map<String, Double> failuresByCode,
             double admitPercent,
             double backlogAgeSeconds,
@@ -88,6 +93,7 @@ final class GatewayActivity {
                 intervals.stream().mapToDouble(Interval::accepted).sum(),
                 intervals.stream().mapToDouble(Interval::conflicts).sum(),
                 failures.values().stream().mapToDouble(Double::doubleValue).sum(),
+                buckets.getOrDefault(Double.POSITIVE_INFINITY, 0.0) - buckets.getOrDefault(LATENCY_LIMIT_SECONDS, 0.0),
                 failures,
                 intervals.stream().mapToDouble(Interval::admitPercent).average().orElse(100),
                 intervals.stream()

@@ -23,6 +23,7 @@ import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
 final class HealthRules {
     static final String CONVICTED = "convicted";
     static final String SHARD_CLOSED = "shard closed";
+    static final String NO_ANSWER = "no answer";
     private static final String NOT_MONITORED = "not monitored";
 
     private HealthRules() {}
@@ -64,6 +65,10 @@ final class HealthRules {
             return new MemberView(name, Health.FAILED, "down");
         }
         if (status == null) {
+            // A shard signs only with all its members, and without a leader of the shard map none is replaced.
+            if (nodes.stream().filter(node -> node.state().equals(NO_ANSWER)).count() >= 2) {
+                return new MemberView(name, Health.FAILED, "too few nodes");
+            }
             return nodes.stream().allMatch(node -> node.health() == Health.OK)
                     ? new MemberView(name, Health.OK, "signing")
                     : new MemberView(name, Health.UNKNOWN, "no status");

@@ -17,7 +17,8 @@ final class IncidentLog {
     static final int MAX_INCIDENTS = 1000;
 
     private static final Logger LOG = LoggerFactory.getLogger(IncidentLog.class);
-    private static final int VERSION = 1;
+    /** Version 1 lacks the percent of a problem. */
+    private static final int VERSION = 2;
 
     /** Without a change the file is written this often, so that the start of a gap is known. */
     private static final long SAVE_INTERVAL_MILLIS = 20_000;
@@ -45,7 +46,7 @@ final class IncidentLog {
         this.file = file;
         try {
             Content content = Files.exists(file) ? Json.read(file, Content.class) : null;
-            if (content != null && content.version() == VERSION) {
+            if (content != null && content.version() <= VERSION) {
                 incidents.addAll(content.incidents());
                 observedMillis = content.observedMillis();
             }
@@ -60,24 +61,34 @@ final class IncidentLog {
 
     void recordProblems(List<Problem> problems, long nowMillis) {
         List<Incident> previous = listIncidents();
-        if (observedMillis > 0 && nowMillis - observedMillis > MAX_GAP_MILLIS) {
+        boolean hasGap = observedMillis > 0 && nowMillis - observedMillis > MAX_GAP_MILLIS;
+        if (hasGap) {
             incidents.addFirst(new Incident(GAP, observedMillis, nowMillis));
         }
+        // Time in which no console ran does not count as part of an incident that has ended meanwhile.
+        long endMillis = hasGap || savedMillis == 0 ? observedMillis : nowMillis;
         observedMillis = nowMillis;
         List<Problem> newProblems = new ArrayList<>(problems);
         incidents.replaceAll(
-                incident -> incident.endMillis() != null || newProblems.removeIf(incident.problem()::isSameAs)
-                        ? incident
-                        : new Incident(incident.problem(), incident.startMillis(), nowMillis));
+                incident -> incident.endMillis() != null ? incident : updateIncident(incident, newProblems, endMillis));
         newProblems.reversed().forEach(problem -> incidents.addFirst(new Incident(problem, nowMillis, null)));
         for (int index = incidents.size() - 1; index >= 0 && incidents.size() > MAX_INCIDENTS; index--) {
             if (incidents.get(index).endMillis() != null) {
                 incidents.remove(index);
             }
         }
-        if (!incidents.equals(previous) || Math.abs(nowMillis - savedMillis) >= SAVE_INTERVAL_MILLIS) {
+        boolean isFailing = problems.stream().anyMatch(problem -> problem.health() == Snapshot.Health.FAILED);
+        if (isFailing || !incidents.equals(previous) || Math.abs(nowMillis - savedMillis) >= SAVE_INTERVAL_MILLIS) {
             saveFile();
         }
+    }
+
+    /** Takes the incident's problem out of {@code newProblems}, or ends the incident if it is not among them. */
+    private static Incident updateIncident(Incident incident, List<Problem> newProblems, long endMillis) {
+        Problem worst = newProblems.stream()
+                .filter(incident.problem()::isSameAs)
+                .reduce(incident.problem(), Problem::selectWorse);
+        return new Incident(worst, incident.startMillis(), newProblems.removeIf(worst::isSameAs) ? null : endMillis);
     }
 
     /** A console on a full or read-only disk continues with the timeline in memory. */

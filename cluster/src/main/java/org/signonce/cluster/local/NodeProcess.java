@@ -32,7 +32,9 @@ final class NodeProcess {
         if (findHandle().isPresent()) {
             throw new IllegalStateException("the node of %s is already running".formatted(configFile));
         }
-        List<String> command = new ArrayList<>();
+        // The process stays in its launcher's process group, to which a terminal sends these signals. A JVM leaves them
+        // ignored.
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "trap '' INT HUP TSTP; exec \"$@\"", "sh"));
         command.add(JvmOptions.getJavaExecutable());
         command.add(getMarkerOption());
         command.addAll(defaultJvmOptions);

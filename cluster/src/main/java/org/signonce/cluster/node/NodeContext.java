@@ -200,7 +200,13 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         var secrets = new AcquirerSecrets(KeyFiles.readSecret(secretFile), reversalKey::get);
         GatewayConfig settings = readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
         var gateway = new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
-        new TokenFiles(secretFile).watchRevocations(production, gateway.getTokenAuthority());
+        new KeyRevocationService(
+                        production, directory.parameters().networkId(), gateway.getTokenAuthority(), getDataDirectory())
+                .start(
+                        new TokenFiles(secretFile),
+                        KeyRevocationService.listGateways(directory, identity.getOrganization()).stream()
+                                .filter(peer -> !peer.equals(getEndpoint()))
+                                .toList());
         if (config.httpPort() == null) {
             return gateway;
         }

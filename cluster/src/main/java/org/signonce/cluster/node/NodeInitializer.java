@@ -60,6 +60,11 @@ public final class NodeInitializer {
         if (mode == Mode.TOTAL_LOSS && context.config().role() != Role.GUARANTOR) {
             throw new IllegalArgumentException("only a guarantor can be initialized after a total loss");
         }
+        if (context.config().dataDirectory().startsWith("~")) {
+            throw new IllegalArgumentException(
+                    "data_directory %s starts with ~, which only a shell expands; write the whole path"
+                            .formatted(context.config().dataDirectory()));
+        }
         Path dataDirectory = context.getDataDirectory();
         context.validateFiles();
         requireEmpty(dataDirectory);

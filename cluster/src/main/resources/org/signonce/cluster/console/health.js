@@ -9,6 +9,8 @@ import {
 } from "./dom.js";
 import { LATENCY_LIMIT_MILLIS } from "./plots.js";
 
+const LATENCY_WINDOW_MILLIS = 10_000;
+
 /**
  * By operator and operation ID: when the page first saw the operation, or 0 if it was in the operator's first status.
  * @type {Map<string, Map<string, number>>}
@@ -46,6 +48,10 @@ function renderSummary({ verdict, samples, nodes, ledger, evidence_count, double
   const sample = samples.at(-1);
   const rates = sample?.gateways;
   const readyCount = nodes.filter((node) => node.health === "ok").length;
+  const recentP99Millis = samples
+    .filter(({ time_millis }) => time_millis > (sample?.time_millis ?? 0) - LATENCY_WINDOW_MILLIS)
+    .flatMap(({ gateways }) => gateways?.p99_millis ?? []);
+  const p99Millis = recentP99Millis.length === 0 ? null : Math.max(...recentP99Millis);
   setContent(
     "summary",
     createTile(
@@ -55,9 +61,9 @@ function renderSummary({ verdict, samples, nodes, ledger, evidence_count, double
     ),
     createTile(
       "Latency p99",
-      `${formatNumber(rates?.p99_millis)} ms`,
-      `p50 ${formatNumber(rates?.p50_millis)} ms, limit ${LATENCY_LIMIT_MILLIS} ms`,
-      (rates?.p99_millis ?? 0) > LATENCY_LIMIT_MILLIS ? "failed" : "",
+      `${formatNumber(p99Millis)} ms`,
+      `worst of 10 s; p50 ${formatNumber(rates?.p50_millis)} ms, limit ${LATENCY_LIMIT_MILLIS} ms`,
+      (p99Millis ?? 0) > LATENCY_LIMIT_MILLIS ? "failed" : "",
     ),
     createTile(
       "Settlement lag",
@@ -147,7 +153,7 @@ function renderServices(nodes) {
 function renderOperations(operators) {
   const entries = operators.flatMap(({ name, operations, shards }) => {
     // An operator without a status has no shards.
-    if (shards.length === 0) return [];
+    if (shards.length === 0 && operations.length === 0) return [];
     const nowMillis = firstSeenMillis.has(name) ? Date.now() : 0;
     const previous = firstSeenMillis.get(name);
     const current = new Map(operations.map(({ id }) => [id, previous?.get(id) ?? nowMillis]));
@@ -167,7 +173,7 @@ function renderOperations(operators) {
         : `${entry.detail}, ${formatNumber(entry.copied_locks)} locks copied`,
     ]);
   const headings = ["Seen", "Operator", "Kind", "Keys", "State", "Detail"];
-  setContent("operations", createTable(headings, rows, "No shard has moved."));
+  setContent("operations", createTable(headings, rows, "The console has seen no shard move."));
 }
 
 /** @param {EvidenceView[]} evidence */

@@ -31,7 +31,7 @@ async function fetchJson(path, onStale) {
   const staleTimer = setTimeout(onStale, STALE_AFTER_MILLIS);
   try {
     const response = await fetch(path, {
-      headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ""}` },
+      headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")}` },
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
     });
     const body = await response.json();

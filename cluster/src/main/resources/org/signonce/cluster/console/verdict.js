@@ -6,7 +6,7 @@ const MAX_SUBJECTS = 5;
 /** @type {Record<Health, [title: string, summary: string]>} */
 const VERDICTS = {
   ok: ["Healthy", "Every node is ready, every committee has its quorum, and the ledger seals batches."],
-  degraded: ["Degraded", "Taps can be accepted, but something needs attention:"],
+  degraded: ["Degraded", "Something needs attention:"],
   failed: ["Failing", "Payments fail:"],
   unknown: ["Checking", "The console has just started and is asking every node."],
 };

@@ -2,6 +2,7 @@ package org.signonce.cluster.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.console.Snapshot.Health;
+import org.signonce.guarantor.control.admin.OperationKind;
 
 class DiagnosisTest {
     private final Diagnosis diagnosis = new Diagnosis();
@@ -27,7 +29,15 @@ class DiagnosisTest {
     void judgesPaymentsAlthoughEveryNodeIsReady(
             double accepted, double failed, double admitPercent, double p99Millis, @Nullable String expected) {
         var rates = new GatewayActivity.Rates(
-                accepted, 0, failed, Map.of("timed_out", failed), admitPercent, 0, 10.0, p99Millis);
+                accepted,
+                0,
+                failed,
+                p99Millis > 300 ? 0.011 * accepted : 0,
+                Map.of("timed_out", failed),
+                admitPercent,
+                0,
+                10.0,
+                p99Millis);
 
         diagnosis.checkPayments(Collections.nCopies(5, rates));
 
@@ -64,5 +74,46 @@ class DiagnosisTest {
         assertThat(HealthRules.describeOperator("operator-0", null, List.of(node), false)
                         .health())
                 .isEqualTo(Health.OK);
+    }
+
+    @Test
+    void slowTapsCountAlthoughMostSecondsHaveNone() {
+        List<GatewayActivity.Rates> window = new ArrayList<>(
+                Collections.nCopies(9, new GatewayActivity.Rates(20, 0, 0, 0, Map.of(), 100, 0, 10.0, 25.0)));
+        window.addFirst(new GatewayActivity.Rates(20, 0, 0, 8, Map.of(), 100, 0, 10.0, 700.0));
+
+        diagnosis.checkPayments(window);
+
+        assertThat(diagnosis.listProblems()).map(Problem::kind).containsExactly("slow");
+    }
+
+    @Test
+    void lostQuorumIsNotAlsoReportedAsOverload() {
+        diagnosis.checkCommittees(List.of(new Snapshot.CommitteeView(0, 3, 2, -1, "active", Health.FAILED, List.of())));
+        diagnosis.checkPayments(
+                Collections.nCopies(5, new GatewayActivity.Rates(0, 0, 0, 0, Map.of(), 10, 0, null, null)));
+
+        assertThat(diagnosis.listProblems()).map(Problem::kind).containsExactly("quorum");
+    }
+
+    @Test
+    void operatorWithTwoSilentNodesAndNoLeaderCannotSign() {
+        var ready = new Snapshot.NodeView("a", Role.GUARANTOR, "operator-0", Health.OK, "ready");
+        var silent = new Snapshot.NodeView("b", Role.GUARANTOR, "operator-0", Health.FAILED, "no answer");
+
+        assertThat(HealthRules.describeOperator("operator-0", null, List.of(ready, ready, silent, silent), false)
+                        .health())
+                .isEqualTo(Health.FAILED);
+    }
+
+    @Test
+    void shardMoveStaysListedWithoutItsController() {
+        var split = new Snapshot.OperationView("1", OperationKind.SPLIT, "", Health.OK, "activated", "", 0, 0);
+        var history = new OperationHistory();
+        history.addEarlierOperations(new Snapshot.OperatorView("a", Health.OK, "signing", List.of(), List.of(split)));
+
+        assertThat(history.addEarlierOperations(HealthRules.describeOperator("a", null, List.of(), false))
+                        .operations())
+                .containsExactly(split);
     }
 }

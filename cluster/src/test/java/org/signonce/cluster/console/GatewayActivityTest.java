@@ -35,6 +35,18 @@ class GatewayActivityTest {
     }
 
     @Test
+    void countsAcceptancesAboveTheLatencyLimit() {
+        activity.recordPage(metrics.formatPrometheusText(), 0);
+        recordAccepted(metrics, 5, 0.29);
+        recordAccepted(metrics, 3, 0.31);
+
+        GatewayActivity.Interval interval = activity.recordPage(metrics.formatPrometheusText(), SECOND_NANOS);
+
+        assertThat(GatewayActivity.sumIntervals(List.of(interval)).slowPerSecond())
+                .isEqualTo(3);
+    }
+
+    @Test
     void countsFromZeroAfterARestart() {
         recordAccepted(metrics, 1_000, 0.01);
         activity.recordPage(metrics.formatPrometheusText(), 0);

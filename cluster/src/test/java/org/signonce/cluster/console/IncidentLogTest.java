@@ -47,6 +47,32 @@ class IncidentLogTest {
                 .endsWith(new Incident(ongoing, 1, null));
     }
 
+    @Test
+    void incidentKeepsItsWorstFigureAndOnlyObservedTime() {
+        IncidentLog log = openLog();
+        List<Problem> problems = Stream.of(58L, 100L, 70L)
+                .map(percent ->
+                        new Problem("Payments", "failures", Snapshot.Health.FAILED, percent + "% fail", percent))
+                .toList();
+        for (int index = 0; index < problems.size(); index++) {
+            log.recordProblems(List.of(problems.get(index)), 1_000L * (index + 1));
+        }
+
+        IncidentLog restarted = openLog();
+        restarted.recordProblems(List.of(), 45_000);
+
+        assertThat(restarted.listIncidents()).endsWith(new Incident(problems.get(1), 1_000, 3_000L));
+    }
+
+    @Test
+    void readsAFileOfVersion1() throws IOException {
+        Files.writeString(directory.resolve("incidents.json"), """
+                {"version": 1, "observed_millis": 2, "incidents": [{"start_millis": 1, "end_millis": 2,
+                  "problem": {"subject": "a", "kind": "down", "health": "degraded", "message": "no answer"}}]}""");
+
+        assertThat(openLog().listIncidents()).containsExactly(new Incident(createProblem("a"), 1, 2L));
+    }
+
     private IncidentLog openLog() {
         return new IncidentLog(directory.resolve("incidents.json"));
     }

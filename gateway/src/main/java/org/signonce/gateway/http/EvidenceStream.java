@@ -14,6 +14,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
@@ -33,10 +36,12 @@ final class EvidenceStream {
     private static final int MAX_SUBSCRIBERS_PER_MERCHANT = 16;
     private static final int EVENTS_PER_CHUNK = 16;
     private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(15);
+    private static final Duration REVOCATION_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final String KEEP_ALIVE_COMMENT = ": keep-alive\n\n";
 
     private final Environment environment;
     private final NetworkDirectory directory;
+    private final TokenAuthority tokens;
     private final MerchantLimiter limiter = new MerchantLimiter(MAX_SUBSCRIBERS, MAX_SUBSCRIBERS_PER_MERCHANT);
     private final NavigableMap<Long, String> eventsBySequence = new TreeMap<>();
     private final ArrayDeque<Long> recentSequences = new ArrayDeque<>();
@@ -52,7 +57,8 @@ final class EvidenceStream {
     private record EvidenceView(
             PublicKey operator, PublicKey owner, Hash firstSpendId, Hash secondSpendId, String evidence) {}
 
-    EvidenceStream(Environment environment, NetworkDirectory directory) {
+    EvidenceStream(Environment environment, NetworkDirectory directory, TokenAuthority tokens) {
+        this.tokens = tokens;
         this.environment = environment;
         this.directory = directory;
         eventIdPrefix = HexFormat.of().toHexDigits(environment.getRandom().nextLong()) + "-";
@@ -74,6 +80,7 @@ final class EvidenceStream {
             exchange.addEndListener(() -> subscribers.remove(subscriber));
             exchange.startStream("text/event-stream");
             subscriber.sendEvents();
+            watchCredential(subscriber, request.credential());
         });
     }
 
@@ -95,6 +102,17 @@ final class EvidenceStream {
             eventsBySequence.remove(recentSequences.removeFirst());
         }
         List.copyOf(subscribers).forEach(Subscriber::sendEvents);
+    }
+
+    private void watchCredential(Subscriber subscriber, GatewayCredential credential) {
+        if (!subscribers.contains(subscriber)) {
+            return;
+        }
+        if (tokens.verify(credential)) {
+            environment.schedule(REVOCATION_CHECK_INTERVAL, () -> watchCredential(subscriber, credential));
+        } else {
+            subscriber.exchange.sendError(ApiError.ofRefusal(RefusalCode.UNAUTHENTICATED));
+        }
     }
 
     private void sendKeepAlives() {

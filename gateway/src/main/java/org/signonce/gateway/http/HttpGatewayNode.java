@@ -105,6 +105,6 @@ public final class HttpGatewayNode implements Node {
                 .addRoute(
                         HttpMethod.GET,
                         "/v1/evidence",
-                        new EvidenceStream(environment, directory)::prepareSubscription);
+                        new EvidenceStream(environment, directory, gateway.getTokenAuthority())::prepareSubscription);
     }
 }

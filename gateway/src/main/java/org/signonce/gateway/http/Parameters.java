@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,16 @@ final class Parameters {
 
     static Parameters parseBody(byte[] body, List<String> names) {
         try {
-            return new Parameters(Json.getMapper().readTree(body), names);
+            // Jackson's own decoder maps overlong sequences to the characters that they imitate.
+            String text = StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(body))
+                    .toString();
+            return new Parameters(
+                    Json.getMapper().readTree(text.startsWith("\uFEFF") ? text.substring(1) : text), names);
+        } catch (CharacterCodingException _) {
+            throw new ApiException(
+                    ApiError.ofMalformedRequest("the body is not valid JSON: its encoding must be UTF-8"));
         } catch (IOException exception) {
             String reason = exception instanceof JsonProcessingException invalid
                     ? invalid.getOriginalMessage()

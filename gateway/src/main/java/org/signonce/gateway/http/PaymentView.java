@@ -1,6 +1,5 @@
 package org.signonce.gateway.http;
 
-import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -8,10 +7,9 @@ import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.SpendText;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.SpendDetails;
-import org.signonce.protocol.codec.Codec;
-import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
@@ -32,8 +30,6 @@ record PaymentView(
         @Nullable Long height,
         @Nullable String ledgerTime,
         @Nullable List<EventView> events) {
-    static final String ID_PREFIX = "pay_";
-    private static final Codec<Spend> SPEND_CODEC = Codec.of(Spend::readFrom);
 
     static PaymentView ofAccepted(Spend spend, @Nullable String orderReference) {
         return new PaymentView(
@@ -94,19 +90,16 @@ record PaymentView(
     }
 
     static String formatId(Spend spend) {
-        return ID_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(spend.encode());
+        return SpendText.formatSpend(spend);
     }
 
     /** Returns the spend that {@code id} encodes, or throws {@link ApiException}. */
     static Spend parseId(NetworkId networkId, String id) {
         try {
-            if (id.startsWith(ID_PREFIX)) {
-                return SPEND_CODEC.decode(networkId, Base64.getUrlDecoder().decode(id.substring(ID_PREFIX.length())));
-            }
-        } catch (IllegalArgumentException | DecodeException exception) {
+            return SpendText.parseSpend(networkId, id);
+        } catch (IllegalArgumentException exception) {
             throw ApiException.ofInvalidParameter("id", "is invalid: " + exception.getMessage());
         }
-        throw ApiException.ofInvalidParameter("id", "must start with " + ID_PREFIX);
     }
 
     static String formatState(SettlementOutcome outcome) {

@@ -110,7 +110,10 @@ record PayoutHandler(
     private void startPayout(Exchange exchange, Payout payout, AccountDetails account) {
         Operation.AddNote note = payout.note();
         Consumer<List<String>> onDigest = stored -> {
-            if (stored.getFirst().isEmpty()) {
+            ApiError idError = MerchantIds.findError("payout_id", payout.id());
+            if (stored.getFirst().isEmpty() && idError != null) {
+                exchange.sendError(idError);
+            } else if (stored.getFirst().isEmpty()) {
                 decidePayout(exchange, payout, account);
             } else if (stored.getFirst().equals(note.text())) {
                 submitTransfers(exchange, payout, /* isRepeated= */ true);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -19,6 +20,7 @@ import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.SpendText;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentQuery;
@@ -91,7 +93,7 @@ final class SettlementHandlers {
 
     /** An {@code id} holds its spend, and has no events because it needs no index. The ledger resolves the other two IDs. */
     private Consumer<Exchange> resolvePayment(ApiRequest request, PaymentAction action) {
-        if (request.pathId().startsWith(PaymentView.ID_PREFIX)) {
+        if (request.pathId().startsWith(SpendText.PREFIX)) {
             Spend spend = PaymentView.parseId(networkId, request.pathId());
             return exchange -> action.run(exchange, spend, List.of());
         }
@@ -175,7 +177,7 @@ final class SettlementHandlers {
         long amount = fields.getAmount();
         return resolvePayment(
                 request,
-                (exchange, spend, _) -> resolveNonce(exchange, spend, refundId, nonce -> {
+                (exchange, spend, _) -> resolveNonce(exchange, request, spend, refundId, nonce -> {
                     var refund = new RefundRequest(request.credential(), spend, nonce, amount);
                     notes.storeNote(
                             exchange,
@@ -186,8 +188,24 @@ final class SettlementHandlers {
     }
 
     /** A number is sent as such only to a partition that also finds an earlier refund under the hash of its text. */
-    private void resolveNonce(Exchange exchange, Spend spend, String refundId, LongConsumer callback) {
+    private void resolveNonce(
+            Exchange exchange, ApiRequest request, Spend spend, String refundId, LongConsumer callback) {
         long hash = RefundIds.hashText(networkId, refundId);
+        ApiError idError = MerchantIds.findError("refund_id", refundId);
+        if (idError != null) {
+            var query = new PaymentQuery(
+                    request.requireMerchant(), List.of(spend.id()), List.of(), /* includesCertificates= */ false);
+            notes.ledger().getMerchantQueries().findPayments(query, AccountHandlers.forwardFailure(exchange, found -> {
+                if (found.stream()
+                        .flatMap(payment -> payment.events().stream())
+                        .anyMatch(event -> Objects.equals(event.refundNonce(), hash))) {
+                    callback.accept(hash);
+                } else {
+                    exchange.sendError(idError);
+                }
+            }));
+            return;
+        }
         Long number = RefundIds.parseNumber(refundId);
         if (number == null) {
             callback.accept(hash);

@@ -12,15 +12,21 @@ import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
+import org.signonce.runtime.rpc.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A complete guarantor process: the shard member, its peer of the shard map, and the controller. */
 public final class OperatorNode implements Node {
+    private static final Logger LOG = LoggerFactory.getLogger(OperatorNode.class);
+
     private final Environment environment;
     private final Node member;
     private final RatisShardMapStore store;
     private final Controller controller;
     private final AdminService adminService;
     private @Nullable ShardMap map;
+    private @Nullable String addressMismatch;
 
     /** Combines {@code member} with the {@code store} that it was created with. */
     public OperatorNode(
@@ -40,7 +46,7 @@ public final class OperatorNode implements Node {
     @Override
     public void start() {
         member.start();
-        store.subscribe(learned -> map = learned);
+        store.subscribe(this::adoptMap);
         store.start();
         controller.start();
         adminService.register(environment.getNetwork());
@@ -64,6 +70,9 @@ public final class OperatorNode implements Node {
 
     @Override
     public @Nullable String findUnreadyReason() {
+        if (addressMismatch != null) {
+            return addressMismatch;
+        }
         String storeReason = store.findUnreadyReason();
         if (storeReason != null) {
             return storeReason;
@@ -92,5 +101,19 @@ public final class OperatorNode implements Node {
     public void stop(Runnable onStopped) {
         controller.stop();
         store.stop(() -> member.stop(onStopped));
+    }
+
+    private void adoptMap(ShardMap learned) {
+        map = learned;
+        NodeEntry self = adminService.self();
+        Endpoint expected = learned.findNode(self.nodeId()).orElse(self).endpoint();
+        String mismatch = expected.equals(self.endpoint())
+                ? null
+                : "the shard map has this node at %s, and its address is %s; restore that address, or run 'signonce node replace'"
+                        .formatted(expected.toAddress(), self.endpoint().toAddress());
+        if (mismatch != null && addressMismatch == null) {
+            LOG.error("Not ready: {}", mismatch);
+        }
+        addressMismatch = mismatch;
     }
 }

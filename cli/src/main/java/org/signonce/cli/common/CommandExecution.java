@@ -18,8 +18,8 @@ import org.signonce.runtime.config.AtomicFiles;
  * One execution of a command. It holds its locks until the command has ended, and deletes the files that identify an unfinished
  * operation as its last step, after the result is written and every resource is closed.
  */
-public final class CommandRun implements AutoCloseable {
-    private static final ScopedValue<CommandRun> CURRENT = ScopedValue.newInstance();
+public final class CommandExecution implements AutoCloseable {
+    private static final ScopedValue<CommandExecution> CURRENT = ScopedValue.newInstance();
     /** Each lock is one byte of this empty file. It is never deleted, because two processes could then lock different files. */
     private static final String LOCK_FILE = ".retry.lock";
 

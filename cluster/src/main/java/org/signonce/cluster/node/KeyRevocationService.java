@@ -1,0 +1,176 @@
+package org.signonce.cluster.node;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.signonce.cluster.FileReloader;
+import org.signonce.cluster.TokenFiles;
+import org.signonce.protocol.api.gateway.CredentialScope;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.IoQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's revoked API keys: all that it has ever read in its file or learned from another gateway of its acquirer. The data
+ * directory keeps them, so an outdated file makes no key valid again.
+ */
+public final class KeyRevocationService {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyRevocationService.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int PAGE_SIZE = 4096;
+    private static final Domain DIGEST_DOMAIN = new Domain("gateway/revocations");
+
+    private record Query(Hash knownDigest, long startIndex) {}
+
+    private static final Method<Query, List<CredentialScope>> GET_KEY_REVOCATIONS = new Method<>(
+            19,
+            "node.get_key_revocations",
+            Access.SAME_ORGANIZATION,
+            new Codec<>(
+                    (writer, query) -> writer.write(query.knownDigest()).writeVarint(query.startIndex()),
+                    reader -> new Query(Hash.readFrom(reader), reader.readVarint())),
+            new Codec<>(
+                    ByteWriter::writeList,
+                    reader -> reader.readList("revocation count", PAGE_SIZE, CredentialScope::readFrom)));
+
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final TokenAuthority authority;
+    private final TokenFiles storedFiles;
+    private final IoQueue fileQueue;
+    private List<CredentialScope> revocations = List.of();
+    private Hash digest = Hash.ZERO;
+    private int storedCount;
+
+    KeyRevocationService(Environment environment, NetworkId networkId, TokenAuthority authority, Path dataDirectory) {
+        this.environment = environment;
+        this.networkId = networkId;
+        this.authority = authority;
+        storedFiles = TokenFiles.ofDirectory(dataDirectory);
+        fileQueue = environment.getStorage().createIoQueue();
+    }
+
+    public static List<Endpoint> listGateways(NetworkDirectory network, String acquirer) {
+        return network.gatewayGroups().stream()
+                .flatMap(group -> group.members().stream())
+                .filter(gateway -> gateway.organization().equals(acquirer))
+                .toList();
+    }
+
+    /** Reports the list of {@code gateway}, or an empty one if its digest is {@code knownDigest}. */
+    public static void fetchRevocations(
+            Environment environment,
+            Endpoint gateway,
+            Hash knownDigest,
+            Consumer<CallResult<List<CredentialScope>>> callback) {
+        fetchPages(environment, gateway, knownDigest, new ArrayList<>(), callback);
+    }
+
+    /** Only this first read of {@code files} throws for an invalid list. */
+    void start(TokenFiles files, List<Endpoint> peers) {
+        List<CredentialScope> configured = files.readRevocations();
+        List<CredentialScope> stored = readStoredList();
+        storedCount = stored.size();
+        adoptRevocations(TokenFiles.mergeRevocations(stored, configured));
+        FileReloader.watchFile(environment, fileQueue, files::readRevocations, this::adoptRevocations);
+        environment
+                .getNetwork()
+                .register(
+                        GET_KEY_REVOCATIONS,
+                        (_, query, responder) -> responder.respond(
+                                query.knownDigest().equals(digest)
+                                        ? List.of()
+                                        : revocations.stream()
+                                                .skip(query.startIndex())
+                                                .limit(PAGE_SIZE)
+                                                .toList()));
+        peers.forEach(this::pollPeer);
+    }
+
+    private static void fetchPages(
+            Environment environment,
+            Endpoint gateway,
+            Hash knownDigest,
+            List<CredentialScope> received,
+            Consumer<CallResult<List<CredentialScope>>> callback) {
+        environment
+                .getNetwork()
+                .call(gateway, GET_KEY_REVOCATIONS, new Query(knownDigest, received.size()), CALL_TIMEOUT, result -> {
+                    if (result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> page)) {
+                        received.addAll(page);
+                        if (page.size() == PAGE_SIZE) {
+                            fetchPages(environment, gateway, knownDigest, received, callback);
+                            return;
+                        }
+                    }
+                    callback.accept(result.map(_ -> received));
+                });
+    }
+
+    private void pollPeer(Endpoint peer) {
+        fetchRevocations(environment, peer, digest, result -> {
+            if (result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> list)
+                    && !list.isEmpty()) {
+                adoptRevocations(list);
+            }
+            environment.schedule(POLL_INTERVAL, () -> pollPeer(peer));
+        });
+    }
+
+    private void adoptRevocations(List<CredentialScope> list) {
+        List<CredentialScope> merged = TokenFiles.mergeRevocations(revocations, list);
+        if (merged.size() > revocations.size()) {
+            revocations = merged;
+            authority.setRevocations(merged);
+            var writer = new ByteWriter();
+            merged.stream()
+                    .map(CredentialScope::encode)
+                    .sorted(Arrays::compareUnsigned)
+                    .forEach(writer::writeRaw);
+            digest = networkId.hash(DIGEST_DOMAIN, writer);
+        }
+        if (storedCount < merged.size()) {
+            storedCount = merged.size();
+            fileQueue.submit(() -> tryStoreList(merged), isStored -> storedCount = isStored ? storedCount : 0);
+        }
+    }
+
+    private List<CredentialScope> readStoredList() {
+        try {
+            return Files.exists(storedFiles.getRevocationFile()) ? storedFiles.readRevocations() : List.of();
+        } catch (ConfigException exception) {
+            LOG.warn(
+                    "Replacing the stored key revocations by those of the file and the peers: {}",
+                    exception.getMessage());
+            return List.of();
+        }
+    }
+
+    private boolean tryStoreList(List<CredentialScope> list) {
+        try {
+            storedFiles.writeRevocations(list);
+            return true;
+        } catch (ConfigException exception) {
+            LOG.warn("Cannot store the key revocations: {}", exception.getMessage());
+            return false;
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# IDs collided or changed in commands and HTTP
+
+**Found by** an independent tester (a model).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Two payouts whose IDs differ in one ISO-8859-1 byte succeeded, and one paid | The JVM decodes both bytes as U+FFFD | Commands and the gateway refuse that character. HTTP bodies are decoded strictly |
+| One command paid twice in two locales | The JVM decodes arguments with the locale | An ID outside ASCII needs a UTF-8 locale |
+| An ID that had gained a no-break space paid again | Any text was an ID | The gateway refuses a new ID with a space at an end, or with an invisible character |
+
+Trimming or normalizing would have changed the identity of stored IDs. Refusing those would make a merchant remove the space and pay twice, so
+the gateway first looks for the payout's note or the payment's refund, and the commands leave this check to it.
+
+**Cost.** An ID that was stored with U+FFFD can be repeated only over HTTP. One from another locale must be passed as the same text in UTF-8. JSON bodies in UTF-16 are refused.
+
+**Tests.** `IdConverterTest`, `BackOfficeTest`.

@@ -1,0 +1,16 @@
+# A revoked API key worked again, stayed valid, or kept its streams
+
+**Found by** independent testers (models).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After `keys restore`, the next `revoke-key` made an earlier revoked key valid | The file replaced the gateway's list | A gateway only adds to its list, stores it, and merges its peers' lists |
+| `revoke-key` succeeded for a key that is no merchant's | No check | It asks the ledger, and refuses only on a definite answer, so that an outage blocks no revocation |
+| A revoked key kept its evidence streams, which used up the merchant's limit | The key was checked once | It is checked every second |
+
+A token depends on the number of its holder's revocations. With an outdated list the command would therefore revoke an old key again and leave the current one, so it first merges
+the gateways' lists. With `--token-secret` it is offline and cannot. A gateway with a new disk and an outdated file accepts a revoked key until it reaches a peer.
+
+**Cost.** Method 19, one call to each peer every 2 s, and `revocations.json` in a gateway's data directory. While no gateway of 0.4.0 answers, the command writes its files and exits with 3.
+
+**Test.** `BackOfficeTest`.
