@@ -3,6 +3,7 @@ package org.signonce.runtime.production;
 import io.netty.channel.Channel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,9 @@ final class ServerConnection extends FramedConnection {
     @Override
     void handleHandshake(SSLSession tlsSession) {
         X509Certificate presented = TlsContexts.findPeerCertificate(tlsSession);
-        certificate = presented == null ? null : new ClientCertificate(server.getTlsContexts(), presented);
+        certificate = presented == null
+                ? null
+                : new ClientCertificate(server.getTlsContexts(), presented, InstantSource.system());
         Caller caller = server.identifyCaller(channel, certificate);
         RequestBudget.Account account =
                 server.getQuotas().openAccount(caller, () -> runOnChannelThread(this::handleEviction));

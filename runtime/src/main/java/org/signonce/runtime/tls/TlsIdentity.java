@@ -1,7 +1,9 @@
 package org.signonce.runtime.tls;
 
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -22,7 +24,28 @@ public record TlsIdentity(X509Certificate certificate, PrivateKey privateKey) {
 
     /** Parses the text that {@link #formatPem} returns, or throws {@link IllegalArgumentException}. */
     public static TlsIdentity parsePem(String text) {
-        return new TlsIdentity(Pem.parseCertificate(text), Pem.parsePrivateKey(text));
+        var identity = new TlsIdentity(Pem.parseCertificate(text), Pem.parsePrivateKey(text));
+        if (!identity.hasMatchingKey()) {
+            throw new IllegalArgumentException("the private key does not belong to the certificate");
+        }
+        return identity;
+    }
+
+    private boolean hasMatchingKey() {
+        String algorithm = switch (privateKey.getAlgorithm()) {
+            case "EC" -> "SHA256withECDSA";
+            case "RSA" -> "SHA256withRSA";
+            default -> privateKey.getAlgorithm();
+        };
+        try {
+            Signature signer = Signature.getInstance(algorithm);
+            signer.initSign(privateKey);
+            byte[] signature = signer.sign();
+            signer.initVerify(certificate.getPublicKey());
+            return signer.verify(signature);
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
     }
 
     /** Returns the value of the subject attribute {@code type}, or an empty string if there is none. */

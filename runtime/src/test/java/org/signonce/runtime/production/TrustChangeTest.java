@@ -1,6 +1,7 @@
 package org.signonce.runtime.production;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.signonce.runtime.production.TransportFixture.ADMIN;
 import static org.signonce.runtime.production.TransportFixture.ALPHA;
 import static org.signonce.runtime.production.TransportFixture.HOLD;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.tls.CertificateAuthority;
+import org.signonce.runtime.tls.TlsIdentity;
 
 /** Certificates, CAs and revocations change while connections are open. */
 class TrustChangeTest {
@@ -106,6 +108,14 @@ class TrustChangeTest {
         assertThat(AuthorityKeyIdentifier.fromExtensions(leaf.getExtensions()).getKeyIdentifierOctets())
                 .isEqualTo(SubjectKeyIdentifier.fromExtensions(authority.getExtensions())
                         .getKeyIdentifier());
+    }
+
+    @Test
+    void shouldRefuseAnIdentityWithTheKeyOfAnother() {
+        String text =
+                new TlsIdentity(ALPHA.issue("a").certificate(), ALPHA.issue("a").privateKey()).formatPem();
+
+        assertThatThrownBy(() -> TlsIdentity.parsePem(text)).hasMessageContaining("does not belong to the certificate");
     }
 
     private static void setTrust(

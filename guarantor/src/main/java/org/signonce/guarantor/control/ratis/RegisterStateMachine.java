@@ -178,16 +178,22 @@ final class RegisterStateMachine extends BaseStateMachine {
         return last.getIndex();
     }
 
-    /** Writes the latest snapshot again if its file is damaged, which would prevent a restart. Returns whether it did. */
+    /** Writes the latest snapshot again if its file is damaged or missing, which would prevent a restart. Returns whether it did. */
     synchronized boolean repairSnapshot() throws IOException {
-        if (latestSnapshot == null
-                || getLifeCycleState() != LifeCycle.State.RUNNING
-                || Arrays.equals(Files.readAllBytes(latestSnapshot.file()), latestSnapshot.bytes())) {
+        if (latestSnapshot == null || getLifeCycleState() != LifeCycle.State.RUNNING || isIntact(latestSnapshot)) {
             return false;
         }
         latestSnapshot.writeFile();
         directory.syncAll();
         return true;
+    }
+
+    private static boolean isIntact(StoredSnapshot snapshot) {
+        try {
+            return Arrays.equals(Files.readAllBytes(snapshot.file()), snapshot.bytes());
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private synchronized void loadSnapshot() throws IOException {

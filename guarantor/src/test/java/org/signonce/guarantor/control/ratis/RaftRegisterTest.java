@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -143,8 +145,9 @@ class RaftRegisterTest {
         assertHalted("no readable snapshot");
     }
 
-    @Test
-    void repairsADamagedSnapshotBeforeTheNextStart() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsADamagedSnapshotBeforeTheNextStart(boolean isDeleted) throws Exception {
         startFollower();
         appendUntilPurged();
         stopFollower();
@@ -154,10 +157,13 @@ class RaftRegisterTest {
         waitUntil(() -> appliedVersion.get() > 0);
         long version = appliedVersion.getAndSet(0);
 
-        Files.writeString(
-                dataDirectory.resolve("shard-map/%s/sm/snapshot.%d_%d".formatted(GROUP_ID, version, version - 1)),
-                "damaged",
-                StandardOpenOption.WRITE);
+        Path snapshot =
+                dataDirectory.resolve("shard-map/%s/sm/snapshot.%d_%d".formatted(GROUP_ID, version, version - 1));
+        if (isDeleted) {
+            Files.delete(snapshot);
+        } else {
+            Files.writeString(snapshot, "damaged", StandardOpenOption.WRITE);
+        }
 
         waitUntil(
                 () -> StorageScrubber.getDamageCounter(environment.getMetrics()).getValue() > 0);
