@@ -3,17 +3,20 @@ package org.signonce.ledger;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogMirror;
 import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotFollower;
+import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.service.BatchCoordinator;
 import org.signonce.ledger.service.BatchParticipant;
 import org.signonce.ledger.service.ConflictService;
@@ -51,6 +54,7 @@ public final class LedgerNode implements Node {
     private final PartitionFacts facts = new PartitionFacts();
     private @Nullable Partition partition;
     private @Nullable StreamStore store;
+    private @Nullable DiskSpace diskSpace;
     private @Nullable HistoryReplica replica;
     private @Nullable SnapshotFollower follower;
     private boolean isStopped;
@@ -121,16 +125,18 @@ public final class LedgerNode implements Node {
                         config.localHistoryBytes()));
         new LedgerRelay(environment, routing.directory()).registerMethods();
         replica = new HistoryReplica(environment, store);
+        diskSpace = new DiskSpace(environment, SnapshotHead.SNAPSHOT_NAME);
+        diskSpace.refreshPeriodically();
         if (isPrimary) {
-            startPrimary(store, replica);
+            startPrimary(store, replica, diskSpace);
         } else {
             follower = new SnapshotFollower(
-                    environment, store, replica, new LogMirror(environment, store, replica::markIncomplete));
+                    environment, store, replica, new LogMirror(environment, store, diskSpace, replica::markIncomplete));
             follower.start();
         }
     }
 
-    private void startPrimary(StreamStore streams, HistoryReplica history) {
+    private void startPrimary(StreamStore streams, HistoryReplica history, DiskSpace space) {
         long hashSeed = environment.getRandom().nextLong();
         Partition started = new Partition(
                 environment,
@@ -140,7 +146,7 @@ public final class LedgerNode implements Node {
                 config.snapshotIntervalBytes());
         partition = started;
         SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());
-        SubmissionService submissionService = new SubmissionService(environment, started, submissions);
+        SubmissionService submissionService = new SubmissionService(environment, started, submissions, space);
         submissionService.register();
         QueryService queries = new QueryService(environment, started, submissions);
         queries.register();
@@ -152,7 +158,12 @@ public final class LedgerNode implements Node {
         var windows = new Command.SetWindows(
                 config.resolveReversalWindowMillis(parameters), Math.multiplyExact(2, parameters.acceptMarginMillis()));
         new BatchParticipant(
-                        environment, started, submissionService, config.resolveClaimWindowMillis(parameters), windows)
+                        environment,
+                        started,
+                        submissionService,
+                        space,
+                        config.resolveClaimWindowMillis(parameters),
+                        windows)
                 .register();
         LedgerMetrics.registerGauges(environment.getMetrics(), started, submissions);
         started.recover(() -> {
@@ -171,6 +182,9 @@ public final class LedgerNode implements Node {
     /** A node with a new disk serves before it is ready: while it copies the history, the peer must stay up. */
     @Override
     public @Nullable String findUnreadyReason() {
+        if (diskSpace != null && diskSpace.getLevel() == DiskSpace.Level.EXHAUSTED) {
+            return "the disk is nearly full; add space, or set archive_directory";
+        }
         boolean isServing = partition != null ? partition.isAvailable() : follower != null && follower.hasCaughtUp();
         if (!isServing) {
             return "replaying the log, or waiting for the other node of partition " + partitionIndex;
@@ -188,6 +202,9 @@ public final class LedgerNode implements Node {
         if (store != null && replica != null) {
             status.put("log_bytes", store.getLog().getDurablePosition());
             status.putAll(replica.getStatus());
+        }
+        if (diskSpace != null) {
+            status.put("disk_space", diskSpace.getLevel().name().toLowerCase(Locale.ROOT));
         }
         if (partition != null) {
             status.putAll(LedgerMetrics.describe(partition));

@@ -1,11 +1,14 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.ledger.history.BlockFile;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
@@ -24,6 +28,7 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -237,6 +242,72 @@ class ArchiveAndRepairTest {
         ledger.awaitReady();
 
         assertHistoryHolds();
+    }
+
+    @Test
+    void restartOfThePrimaryDerivesWhatTheMirrorCannotCopy() {
+
+        for (SimulatedMachine machine : ledger.machines) {
+            SimulatedDisk archive = machine.getSecondDisk();
+            archive.delete(listHistoryFiles(archive).getFirst());
+        }
+        ledger.simulation.runUntil(
+                () -> getStatus(mirror).get("storage_errors").toString().contains("cannot copy"), TIMEOUT);
+        ledger.simulation.runFor(Duration.ofSeconds(100));
+        expectFailure(
+                "only a restart derives history again",
+                () -> assertThat(ledger.isReady(mirror)).isTrue());
+
+        primary.kill();
+        ledger.start(primary);
+
+        ledger.awaitReady();
+        assertHistoryHolds();
+    }
+
+    @Test
+    void damageToAnotherSnapshotIsRepairedFromMemory() {
+        primary.kill();
+        Environment environment = primary.boot();
+        environment.getStorage().writeSnapshotBlocking("other", new byte[100]);
+        new LedgerNode(environment, ledger.config, ledger.directory, ledger.keys.ledgerKey, primary.getEndpoint())
+                .start();
+
+        primary.getDisk().corruptByte("other.snapshot", 50);
+        ledger.simulation.runFor(Duration.ofSeconds(100));
+
+        assertThat(environment.getStorage().readSnapshotChunks("other", _ -> {}))
+                .isTrue();
+    }
+
+    @Test
+    void filesWithLocalizedNamesStayInUse() throws IOException {
+        for (SimulatedMachine machine : ledger.machines) {
+            machine.kill();
+            localizeFiles(machine.getDisk());
+            localizeFiles(machine.getSecondDisk());
+        }
+
+        ledger.machines.forEach(ledger::start);
+
+        ledger.awaitReady();
+        assertHistoryHolds();
+    }
+
+    /** Rewrites the block files as release 0.3.0 wrote them in a Persian locale. */
+    private static void localizeFiles(SimulatedDisk disk) throws IOException {
+        for (BlockFile file : disk.listFiles().stream()
+                .map(BlockFile::parseName)
+                .filter(Objects::nonNull)
+                .toList()) {
+            var localized = new BlockFile(
+                    file.streamName().replace("-0-", "-\u06f0-"), file.start(), file.end(), file.replica());
+            localized.write(
+                    disk.open(localized.getName()),
+                    file.start(),
+                    file.read(disk.open(file.getName()), file.start(), SimulatedLedger.ARCHIVE_FILE_BYTES));
+            disk.delete(file.getName());
+        }
     }
 
     private void replaceBothDisks(SimulatedMachine machine) {

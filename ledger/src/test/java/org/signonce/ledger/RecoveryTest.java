@@ -2,6 +2,7 @@ package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -176,6 +177,28 @@ class RecoveryTest {
         drop.cancel();
         ledger.start(primary);
 
+        ledger.awaitReady();
+        assertReceiptsHold();
+    }
+
+    @Test
+    void mirrorStartsWithADamagedRecordBeforeItsEmptyLastSegment() throws IOException {
+        pay(20);
+        mirror.kill();
+        SimulatedDisk disk = mirror.getDisk();
+        List<String> segments =
+                disk.listFiles().stream().filter(name -> name.endsWith(".log")).toList();
+        String previous = segments.get(segments.size() - 2);
+        long previousBytes = Long.parseLong(segments.getLast(), 7, 23, 16) - Long.parseLong(previous, 7, 23, 16);
+        disk.open(segments.getLast()).truncate(disk.getFileSize(previous) - previousBytes);
+        disk.corruptByte(previous, disk.getFileSize(previous) - 1);
+
+        ledger.start(mirror);
+        pay(20);
+        ledger.simulation.runFor(Duration.ofSeconds(100));
+
+        ledger.destroyDisk(primary);
+        ledger.start(primary);
         ledger.awaitReady();
         assertReceiptsHold();
     }

@@ -1,6 +1,8 @@
 package org.signonce.gateway.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -196,6 +198,23 @@ class OutboxSpillTest {
         simulation.getNetwork().setLossProbability(0);
 
         assertDrained();
+    }
+
+    @Test
+    void damagedRecordHaltsNoMember() {
+        startGroup(6);
+        appendRecords(10 * INDEX_CAPACITY, 2);
+        SimulatedDisk disk = members.getFirst().machine.getDisk();
+        disk.listFiles().stream()
+                .filter(name -> disk.getFileSize(name) > PAYLOAD_BYTES)
+                .forEach(name -> disk.corruptByte(name, PAYLOAD_BYTES / 2));
+        isLedgerUp = true;
+
+        Throwable halt = catchThrowable(() -> simulation.runFor(Duration.ofMinutes(1)));
+
+        expectFailure(
+                "a gateway halts on a damaged outbox entry of which a peer has a copy",
+                () -> assertThat(halt).isNull());
     }
 
     private void startGroup(long seed) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -385,11 +386,12 @@ public final class PaymentIndex implements Closeable {
         }
         String dataDirectory = store.getLocalDisk().getPath();
         // Like the history, the index grows in the archive if there is one.
-        String path = "%s/payment-index-%016x-%d"
-                .formatted(
-                        store.getDisks().getLast().getPath(),
-                        networkId.value().word0(),
-                        store.getSetup().partition());
+        String path = String.format(
+                Locale.ROOT,
+                "%s/payment-index-%016x-%d",
+                store.getDisks().getLast().getPath(),
+                networkId.value().word0(),
+                store.getSetup().partition());
         keys = dataDirectory == null ? new MemoryKeys() : RocksKeys.openUnsynced(dataDirectory, path, discardsContent);
         if (hasFailed) {
             callKeys(open -> {

@@ -19,6 +19,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.signonce.runtime.storage.StorageException;
 
 /**
  * Keys in a RocksDB database. Its native memory is one block cache, which also holds the filters, and two write buffers.
@@ -112,14 +113,22 @@ final class RocksKeys implements SortedKeys {
         return ByteBuffer.allocate(PREFIX_BYTES).putLong(sequence).array();
     }
 
-    private static void loadLibrary(String dataDirectory) throws IOException {
+    /** Throws {@link StorageException} if the native library can run from neither {@code dataDirectory} nor the temporary directory. */
+    static void loadLibrary(String dataDirectory) {
         try {
             // In the temporary directory, each killed process would leave its own copy of the library.
             NativeLibraryLoader.getInstance().loadLibrary(dataDirectory);
-        } catch (UnsatisfiedLinkError _) {
-            // The data directory is mounted noexec, and the next call uses the temporary directory.
+        } catch (IOException | UnsatisfiedLinkError _) {
+            // The data directory is full or mounted noexec, and the next call uses the temporary directory.
         }
-        RocksDB.loadLibrary();
+        try {
+            RocksDB.loadLibrary();
+        } catch (UnsatisfiedLinkError error) {
+            throw new StorageException(
+                    "cannot load RocksDB from %s or %s; if both are mounted noexec, add -Djava.io.tmpdir=DIRECTORY to SIGNONCE_JAVA_OPTS"
+                            .formatted(dataDirectory, System.getProperty("java.io.tmpdir")),
+                    error);
+        }
     }
 
     @Override

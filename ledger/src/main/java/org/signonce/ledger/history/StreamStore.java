@@ -63,14 +63,23 @@ public final class StreamStore {
     public StreamStore(Environment environment, Setup setup) {
         this.setup = setup;
         Disk disk = environment.getStorage().getDisk();
+        String dataDirectory = disk.getPath();
+        if (dataDirectory != null) {
+            RocksKeys.loadLibrary(dataDirectory);
+        }
         log = environment.getStorage().openLogForRepair(LOG_NAME);
         logImage = new LogImage(log);
         disks = setup.archiveDirectory() == null
                 ? List.of(disk)
                 : List.of(disk, disk.resolveDirectory(setup.archiveDirectory()));
-        index = new PointerIndex(disk.getPath());
+        index = new PointerIndex(dataDirectory);
         disk.attachResource(index);
-        fileBytes = findFileBytes(disk).orElse(setup.fileBytes());
+        try {
+            convertLocalizedFiles(disk);
+            fileBytes = findFileBytes(disk).orElse(setup.fileBytes());
+        } catch (IOException exception) {
+            throw new StorageException("cannot open the history in " + disk, exception);
+        }
         fetcher = new PeerFetcher(environment, setup.peer());
     }
 
@@ -105,13 +114,14 @@ public final class StreamStore {
         long start = offset - offset % fileBytes;
         String streamName = streamNames.computeIfAbsent(
                 stream,
-                _ -> "ledger-%s-%016x-%d-%016x"
-                        .formatted(
-                                stream.kind().name().toLowerCase(Locale.ROOT),
-                                setup.networkId().value().word0(),
-                                setup.partition(),
-                                stream.lineage()));
-        return new BlockFile(streamName, start, start + fileBytes, setup.isPrimary() ? "primary" : "mirror");
+                _ -> String.format(
+                        Locale.ROOT,
+                        "ledger-%s-%016x-%d-%016x",
+                        stream.kind().name().toLowerCase(Locale.ROOT),
+                        setup.networkId().value().word0(),
+                        setup.partition(),
+                        stream.lineage()));
+        return new BlockFile(streamName, start, start + fileBytes, getReplicaName());
     }
 
     /** Deletes the derived streams of this partition from the data directory, except those of {@code lineage}. Blocks. */
@@ -125,6 +135,19 @@ public final class StreamStore {
                 }
             }
         }
+    }
+
+    /** Gives this node's block files on {@code disk} names that depend on no locale. Blocks. */
+    public void convertLocalizedFiles(Disk disk) throws IOException {
+        String owner = String.format(
+                Locale.ROOT, "-%016x-%d-", setup.networkId().value().word0(), setup.partition());
+        LocalizedFiles.convertAll(
+                disk,
+                file -> file.streamName().contains(owner) && file.replica().equals(getReplicaName()));
+    }
+
+    private String getReplicaName() {
+        return setup.isPrimary() ? "primary" : "mirror";
     }
 
     /** Returns the block files in the data directory, each stream's in ascending order. Blocks. */
@@ -207,14 +230,10 @@ public final class StreamStore {
     }
 
     /** The size of the existing files overrides the setting, because another size would hide them. */
-    private static OptionalLong findFileBytes(Disk disk) {
-        try {
-            return listFiles(disk).stream()
-                    .mapToLong(file -> file.end() - file.start())
-                    .findFirst();
-        } catch (IOException exception) {
-            throw new StorageException("cannot list " + disk, exception);
-        }
+    private static OptionalLong findFileBytes(Disk disk) throws IOException {
+        return listFiles(disk).stream()
+                .mapToLong(file -> file.end() - file.start())
+                .findFirst();
     }
 
     static List<BlockFile> listFiles(Disk disk) throws IOException {

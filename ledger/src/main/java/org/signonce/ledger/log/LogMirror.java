@@ -2,11 +2,13 @@ package org.signonce.ledger.log;
 
 import java.util.List;
 import java.util.OptionalLong;
+import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Responder;
+import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.RepairableLog;
@@ -24,20 +26,21 @@ public final class LogMirror {
     private final RepairableLog log;
     private final IoQueue reads;
     private final Runnable onSkipped;
+    private final DiskSpace diskSpace;
     private LogTail tail;
     private boolean hasCaughtUp;
     private OptionalLong sessionToken = OptionalLong.empty();
 
     /** Serves the primary. {@code onSkipped} runs whenever the log has skipped records. */
-    public LogMirror(Environment environment, StreamStore store, Runnable onSkipped) {
+    public LogMirror(Environment environment, StreamStore store, DiskSpace diskSpace, Runnable onSkipped) {
+        this.diskSpace = diskSpace;
         this.environment = environment;
         this.store = store;
         this.onSkipped = onSkipped;
         partition = store.getSetup().partition();
         log = store.getLog();
         reads = environment.getStorage().createIoQueue();
-        RecordLog.Entry lastRecord = log.readLastRecord();
-        tail = lastRecord == null ? LogTail.startAt(log.getEndPosition()) : LogTail.of(lastRecord);
+        tail = readTail(log);
         environment.getNetwork().register(MirrorMethods.SKIP, (_, request, responder) -> skip(request, responder));
         environment
                 .getNetwork()
@@ -51,11 +54,24 @@ public final class LogMirror {
         return hasCaughtUp;
     }
 
+    /** The scrubber repairs a damaged last record from the primary. */
+    private static LogTail readTail(RepairableLog log) {
+        try {
+            RecordLog.Entry lastRecord = log.readLastRecord();
+            return lastRecord == null ? LogTail.startAt(log.getEndPosition()) : LogTail.of(lastRecord);
+        } catch (CorruptDataException _) {
+            return LogTail.startAt(log.getEndPosition());
+        }
+    }
+
     private void openSession(long requestedPartition, Responder<MirrorMethods.Session> responder) {
         if (requestedPartition != partition) {
             responder.fail(
                     ErrorCode.INVALID_ARGUMENT,
                     "this node mirrors partition=%d, got partition=%d".formatted(partition, requestedPartition));
+            return;
+        }
+        if (!diskSpace.admitChange(DiskSpace.Level.EXHAUSTED, responder)) {
             return;
         }
         MirrorMethods.Session session =
@@ -70,6 +86,9 @@ public final class LogMirror {
                     ErrorCode.UNAVAILABLE,
                     "stale session or position=%d, the mirror ends at %d"
                             .formatted(request.position(), tail.endPosition()));
+            return;
+        }
+        if (!diskSpace.admitChange(DiskSpace.Level.EXHAUSTED, responder)) {
             return;
         }
         for (byte[] record : request.records()) {

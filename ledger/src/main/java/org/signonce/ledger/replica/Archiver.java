@@ -67,6 +67,9 @@ final class Archiver {
     /** Whether the newest search has missed a file that belongs in the absent archive. */
     private boolean lacksArchivedFiles;
 
+    /** Used on {@link #queue}. */
+    private boolean isArchiveConverted;
+
     private @Nullable String archiveError;
     private @Nullable String copyError;
     private @Nullable Cancellable idleTimer;
@@ -127,6 +130,10 @@ final class Archiver {
         if (hasArchive) {
             archive.syncDirectory();
         }
+        if (hasArchive && !isArchiveConverted) {
+            store.convertLocalizedFiles(archive);
+            isArchiveConverted = true;
+        }
         return hasArchive ? store.listLocalFiles() : List.of();
     }
 
@@ -174,6 +181,11 @@ final class Archiver {
     }
 
     private void continueSearch(boolean isIdle) {
+        // No node keeps the streams of an earlier lineage.
+        if (searches.removeIf(search -> !search.stream().equals(StreamId.LOG)
+                && search.stream().lineage() != head.get().extent().lineage())) {
+            isSearchDue = true;
+        }
         if (searches.isEmpty() && isSearchDue) {
             isSearchDue = false;
             lacksArchivedFiles = false;

@@ -157,7 +157,11 @@ public final class HistoryReplica implements StorageScrubber.Repairer {
 
     @Override
     public void repairSnapshot(Storage storage, String name) {
-        isSnapshotDamaged = true;
+        if (name.equals(SnapshotHead.SNAPSHOT_NAME)) {
+            isSnapshotDamaged = true;
+        } else {
+            storage.tryRewriteSnapshot(name);
+        }
     }
 
     @Override

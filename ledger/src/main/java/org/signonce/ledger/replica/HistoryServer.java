@@ -58,10 +58,15 @@ final class HistoryServer {
                 ? store.getLog().getDurablePosition()
                 : head.get().extent().getSizeBytes(range.stream());
         int length = Math.clamp(sizeBytes - range.offset(), 0, range.length());
-        respond(
-                length >= Archiver.PIECE_BYTES ? bulkReads : lookups,
-                responder,
-                reader -> reader.readAvailable(range.stream(), range.offset(), length));
+        respond(length >= Archiver.PIECE_BYTES ? bulkReads : lookups, responder, reader -> {
+            byte[] bytes = reader.readAvailable(range.stream(), range.offset(), length);
+            if (bytes.length < length
+                    && store.getSetup().isPrimary()
+                    && !range.stream().equals(StreamId.LOG)) {
+                store.getLocalDisk().open(SnapshotHead.GAP_MARKER_NAME).close();
+            }
+            return bytes;
+        });
     }
 
     private byte[] readSnapshot(SnapshotMethods.ReadRequest request) throws IOException {

@@ -11,6 +11,9 @@ public record SnapshotHead(LogTail tail, HistoryExtent extent) implements Encoda
     public static final String SNAPSHOT_NAME = "ledger-state";
     public static final int VERSION = 7;
 
+    /** An empty file that exists once the peer has asked for derived history that this node cannot read either. */
+    public static final String GAP_MARKER_NAME = "ledger-history-gap";
+
     /** Returns the head of a node that has no snapshot. */
     public static SnapshotHead createEmpty(long lineage) {
         return new SnapshotHead(LogTail.EMPTY, new HistoryExtent(lineage, 0, 0));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.state.ClosedBatch;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.Rules;
@@ -24,6 +25,7 @@ public final class BatchParticipant {
     private final Environment environment;
     private final Partition partition;
     private final SubmissionService submissions;
+    private final DiskSpace diskSpace;
     private final HistoryLoader creditLoader;
     private final long claimWindowMillis;
     private final Command.SetWindows windows;
@@ -38,12 +40,14 @@ public final class BatchParticipant {
             Environment environment,
             Partition partition,
             SubmissionService submissions,
+            DiskSpace diskSpace,
             long claimWindowMillis,
             Command.SetWindows windows) {
         this.windows = windows;
         this.environment = environment;
         this.partition = partition;
         this.submissions = submissions;
+        this.diskSpace = diskSpace;
         this.claimWindowMillis = claimWindowMillis;
         creditLoader = partition.createLoader();
     }
@@ -91,7 +95,7 @@ public final class BatchParticipant {
         } else if (closeResponder != null) {
             closeResponder.fail(ErrorCode.UNAVAILABLE, "superseded by a later request");
             closeResponder = responder;
-        } else {
+        } else if (diskSpace.admitChange(DiskSpace.Level.EXHAUSTED, responder)) {
             closeResponder = responder;
             submissions.runAfterArrivals(() -> runReclaimsAndClose(height));
         }

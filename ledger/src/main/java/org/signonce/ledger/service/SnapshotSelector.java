@@ -189,11 +189,28 @@ final class SnapshotSelector {
             long offset = isMirrorIntact(head) || mirrorHead.extent().lineage() == extent.lineage()
                     ? mirrorHead.extent().getSizeBytes(stream)
                     : lastFile.start();
-            for (; offset < end; offset += COMPARED_BYTES) {
-                int length = (int) Math.min(COMPARED_BYTES, end - offset);
-                if (reader.readAvailable(stream, offset, length).length < length) {
-                    return false;
-                }
+            if (!isReadable(reader, stream, offset, end)) {
+                return false;
+            }
+        }
+        return !hasDerivableGap(reader, head);
+    }
+
+    /** Reads the whole history only after the mirror has failed to copy a part of it. */
+    private boolean hasDerivableGap(StreamReader reader, SnapshotHead head) throws IOException {
+        HistoryExtent extent = head.extent();
+        return !isMirrorComplete
+                && store.getLocalDisk().exists(SnapshotHead.GAP_MARKER_NAME)
+                && !extent.getStreams().stream()
+                        .allMatch(stream -> isReadable(reader, stream, 0, extent.getSizeBytes(stream)))
+                && isReadable(reader, StreamId.LOG, 0, head.getPosition());
+    }
+
+    private static boolean isReadable(StreamReader reader, StreamId stream, long start, long end) {
+        for (long offset = start; offset < end; offset += COMPARED_BYTES) {
+            int length = (int) Math.min(COMPARED_BYTES, end - offset);
+            if (reader.readAvailable(stream, offset, length).length < length) {
+                return false;
             }
         }
         return true;
@@ -232,6 +249,7 @@ final class SnapshotSelector {
     }
 
     private void select(SnapshotHead head, SnapshotStore.@Nullable Content content) {
+        queue.run(() -> store.getLocalDisk().delete(SnapshotHead.GAP_MARKER_NAME), () -> {});
         callback.accept(new Selection(
                 head, content, committedPosition, isMirrorIntact(head) ? committedPosition : Long.MAX_VALUE));
     }

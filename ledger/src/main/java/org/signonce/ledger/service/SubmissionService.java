@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.Committee;
@@ -66,6 +67,7 @@ public final class SubmissionService {
     private final Environment environment;
     private final Partition partition;
     private final SubmissionQueue queue;
+    private final DiskSpace diskSpace;
     private final SubmissionVerifier verifier;
     private final VerificationLane lane = new VerificationLane();
     private final CertificateForwarder forwarder;
@@ -82,7 +84,8 @@ public final class SubmissionService {
     private int openGroupBytes;
     private long lastGroupNanos;
 
-    public SubmissionService(Environment environment, Partition partition, SubmissionQueue queue) {
+    public SubmissionService(Environment environment, Partition partition, SubmissionQueue queue, DiskSpace diskSpace) {
+        this.diskSpace = diskSpace;
         this.environment = environment;
         this.partition = partition;
         this.queue = queue;
@@ -141,6 +144,13 @@ public final class SubmissionService {
                 return;
             }
             boolean isFromAcquirer = acquirers.contains(caller.organization());
+            if (!diskSpace.admitChange(
+                    isFromAcquirer || method.equals(LedgerMethods.SUBMIT_EVIDENCE)
+                            ? DiskSpace.Level.EXHAUSTED
+                            : DiskSpace.Level.LOW,
+                    responder)) {
+                return;
+            }
             boolean isOrdered = isFromAcquirer || lane.tryReserveOrdered(bytes.length);
             int orderedBytes = isOrdered && !isFromAcquirer ? bytes.length : 0;
             Runnable release = queue.tryReserve(caller.connectionId(), bytes.length, isOrdered);

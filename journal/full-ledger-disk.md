@@ -1,0 +1,15 @@
+# The ledger halted on a full disk
+
+**Found by** the [soak run](soak.md), which filled its disk.
+
+**Cause.** Without an archive the data directory grows for ever, and a failed write halts a node. Only gateways watched their free space.
+
+**Fix.** `DiskSpace` has two levels. At the first, a primary refuses everything but evidence and the gateways' submissions. At the second, a primary refuses those too and closes no batch, and a mirror refuses
+appends. Ledger time then stops, so no reclaim overtakes a certificate that waits in an outbox. Both end by themselves.
+
+**Cost.** A ledger node needs 256 MiB and three times its snapshot free to take all work.
+
+**Test.** `FullDiskTest`.
+
+**Still open.** Operations carry no fee, so keys without money grow the log and the primary's heap. 100,000 of them that register an acquirer's reversal key also fill its gateways' list, so that a later merchant's
+first tap needs the ledger. A new merchant has no money either, so the ledger cannot tell them apart: a fix needs a fee, or the acquirer's consent to a registration. `FullDiskTest.keysWithoutMoneyOccupyNoMemory` is expected to fail.
