@@ -32,13 +32,9 @@ public record TlsIdentity(X509Certificate certificate, PrivateKey privateKey) {
     }
 
     private boolean hasMatchingKey() {
-        String algorithm = switch (privateKey.getAlgorithm()) {
-            case "EC" -> "SHA256withECDSA";
-            case "RSA" -> "SHA256withRSA";
-            default -> privateKey.getAlgorithm();
-        };
+
         try {
-            Signature signer = Signature.getInstance(algorithm);
+            Signature signer = Signature.getInstance("SHA256withECDSA");
             signer.initSign(privateKey);
             byte[] signature = signer.sign();
             signer.initVerify(certificate.getPublicKey());
