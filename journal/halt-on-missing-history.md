@@ -7,7 +7,7 @@
 **Cause.** A command could not be interrupted, so `Prefetcher` had to foresee all its lookups. Earlier items of a command change what later ones read, and the prefetcher missed some cases: a lock
 created in the same submission, overlaps whose order a split leaf changes, and the switch to rules version 2. Such a lookup read the local disk, and threw if only the peer had the data.
 
-**Fix.** Each item of a command makes its lookups before its first change, in the code that applies it. Missing history therefore interrupts a command only between items (`CommandRun`), and the
+**Fix.** Each item of a command makes its lookups before its first change, in the code that applies it. Missing history therefore interrupts a command only between items (`CommandProgress`), and the
 prefetcher only saves time.
 
 - A replay fetches or waits, and continues with the same item, so it derives the same bytes.

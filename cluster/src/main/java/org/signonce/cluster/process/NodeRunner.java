@@ -9,9 +9,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import org.signonce.cluster.NodeConfig;
+import org.signonce.cluster.Role;
 import org.signonce.cluster.node.LogConfigurator;
 import org.signonce.cluster.node.NodeContext;
 import org.signonce.cluster.node.NodeInitializer;
+import org.signonce.ledger.history.PointerIndex;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.slf4j.Logger;
@@ -38,6 +40,10 @@ public final class NodeRunner {
                 AdminServer adminServer = new AdminServer(context, environment)) {
             LogConfigurator.switchToJson(config.name());
             environment.setWarm(WarmUp.TIMEOUT.isZero());
+            if (config.role() == Role.LEDGER) {
+                // Otherwise a host that cannot run the library would halt a ready node at its first lookup.
+                PointerIndex.loadLibrary(context.getDataDirectory().toString());
+            }
             Node node = context.startNode(environment, factory);
             adminServer.setNode(node);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(environment, adminServer, node), "stop"));

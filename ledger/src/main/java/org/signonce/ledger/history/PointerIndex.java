@@ -46,6 +46,11 @@ public final class PointerIndex implements Closeable {
         this.dataDirectory = dataDirectory;
     }
 
+    /** See {@link RocksKeys#loadLibrary}. */
+    public static void loadLibrary(String dataDirectory) {
+        RocksKeys.loadLibrary(dataDirectory);
+    }
+
     public static byte[] encodeEntry(long keyHash, long pointer) {
         return ByteBuffer.allocate(ENTRY_BYTES)
                 .putLong(keyHash)

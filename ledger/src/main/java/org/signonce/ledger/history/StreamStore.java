@@ -63,16 +63,13 @@ public final class StreamStore {
     public StreamStore(Environment environment, Setup setup) {
         this.setup = setup;
         Disk disk = environment.getStorage().getDisk();
-        String dataDirectory = disk.getPath();
-        if (dataDirectory != null) {
-            RocksKeys.loadLibrary(dataDirectory);
-        }
+
         log = environment.getStorage().openLogForRepair(LOG_NAME);
         logImage = new LogImage(log);
         disks = setup.archiveDirectory() == null
                 ? List.of(disk)
                 : List.of(disk, disk.resolveDirectory(setup.archiveDirectory()));
-        index = new PointerIndex(dataDirectory);
+        index = new PointerIndex(disk.getPath());
         disk.attachResource(index);
         try {
             convertLocalizedFiles(disk);

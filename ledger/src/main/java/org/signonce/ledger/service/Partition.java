@@ -14,7 +14,7 @@ import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.state.Command;
-import org.signonce.ledger.state.CommandRun;
+import org.signonce.ledger.state.CommandProgress;
 import org.signonce.ledger.state.PartitionState;
 import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.store.HistoryFile;
@@ -185,7 +185,7 @@ public final class Partition {
      * history is missing, the items before it are logged, and the repetition of the command returns their first decisions.
      */
     List<Decision> execute(Command command) {
-        CommandRun run = new CommandRun(command, log.getTail().endPosition());
+        CommandProgress run = new CommandProgress(command, log.getTail().endPosition());
         try {
             history.runChange(() -> state.applyItems(run));
         } catch (DataNotLoaded miss) {
@@ -195,7 +195,7 @@ public final class Partition {
         return finishRun(run);
     }
 
-    private List<Decision> finishRun(CommandRun run) {
+    private List<Decision> finishRun(CommandProgress run) {
         PartitionState.Result result = state.finishRun(run);
         if (result.hasChanged()) {
             log.append(run.getAppliedPart().encode());
@@ -304,9 +304,9 @@ public final class Partition {
         List<Command> commands = entries.stream()
                 .map(entry -> decodeCommand(LogTail.extractCommand(entry.payload())))
                 .toList();
-        List<CommandRun> runs = IntStream.range(0, commands.size())
-                .mapToObj(index ->
-                        new CommandRun(commands.get(index), entries.get(index).position()))
+        List<CommandProgress> runs = IntStream.range(0, commands.size())
+                .mapToObj(index -> new CommandProgress(
+                        commands.get(index), entries.get(index).position()))
                 .toList();
         int[] appliedCount = {0};
         Supplier<Runnable> applyRemaining = () -> {
@@ -314,7 +314,7 @@ public final class Partition {
                 Command command = commands.get(appliedCount[0]);
                 RecordLog.Entry entry = entries.get(appliedCount[0]);
                 state.prefetch(command);
-                CommandRun run = runs.get(appliedCount[0]);
+                CommandProgress run = runs.get(appliedCount[0]);
                 state.finishRun(history.runChange(() -> state.applyItems(run)));
                 if (command instanceof Command.CloseBatch && entry.getNextPosition() <= committedPosition) {
                     maybeSaveSnapshot(LogTail.of(entry), Runnable::run);

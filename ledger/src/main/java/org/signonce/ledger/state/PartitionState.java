@@ -175,7 +175,7 @@ public final class PartitionState {
      * Applies the remaining items of {@code run}. After a {@link DataNotLoaded}, the caller either repeats this call before any
      * other change, or finishes the run with the items that are applied.
      */
-    public CommandRun applyItems(CommandRun run) {
+    public CommandProgress applyItems(CommandProgress run) {
         for (; run.appliedCount < run.itemCount; run.appliedCount++) {
             long initialHistoryBytes = history.getSizeBytes();
             int initialReclaimCount = data.locks().getQueuedReclaimCount();
@@ -195,7 +195,7 @@ public final class PartitionState {
     }
 
     /** Ends {@code run}, whose applied part the caller logs if the result says that it has to. */
-    public Result finishRun(CommandRun run) {
+    public Result finishRun(CommandProgress run) {
         long initialHistoryBytes = history.getSizeBytes();
         if (run.command instanceof Command.SettleCertificates) {
             data.batch().flushSpendEntries(run.logPosition, run.outcomeIds);
@@ -207,7 +207,7 @@ public final class PartitionState {
     }
 
     /** Returns null for a control command, and for a certificate that failed verification. */
-    private @Nullable Decision applyItem(CommandRun run, int index) {
+    private @Nullable Decision applyItem(CommandProgress run, int index) {
         return switch (run.command) {
             case Command.SettleCertificates certificates -> {
                 if (index == 0) {

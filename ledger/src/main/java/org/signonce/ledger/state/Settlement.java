@@ -63,7 +63,7 @@ final class Settlement {
         certificateCount = reader.readVarint();
     }
 
-    Decision settleCertificate(Arrival arrival, CommandRun run) {
+    Decision settleCertificate(Arrival arrival, CommandProgress run) {
         byte[] outcomeIds = run.outcomeIds;
         Spend spend = arrival.getSpend();
         List<LockEntry> inputLocks = new ArrayList<>(spend.inputs().size());
@@ -165,7 +165,8 @@ final class Settlement {
     }
 
     /** Publishes evidence against, and returns, the operators that voted for the arrival and for a conflicting spend. */
-    private List<PublicKey> publishEvidence(Arrival arrival, CommandRun run, List<SpendHistory.SpentRange> conflicts) {
+    private List<PublicKey> publishEvidence(
+            Arrival arrival, CommandProgress run, List<SpendHistory.SpentRange> conflicts) {
         Certificate second = run.getCertificates(networkId).get(arrival.index());
         List<Evidence> found = new ArrayList<>();
         DataNotLoaded.forEach(conflicts, conflict -> found.addAll(extractEvidence(run, second, conflict)));
@@ -179,7 +180,8 @@ final class Settlement {
         return List.copyOf(equivocators);
     }
 
-    private List<Evidence> extractEvidence(CommandRun run, Certificate certificate, SpendHistory.SpentRange conflict) {
+    private List<Evidence> extractEvidence(
+            CommandProgress run, Certificate certificate, SpendHistory.SpentRange conflict) {
         if (conflict.isReleased()) {
             var command =
                     (Command.ReleaseCoins) Command.CODEC.decode(networkId, commandReader.apply(conflict.logPosition()));
@@ -190,7 +192,7 @@ final class Settlement {
     }
 
     /** The command of {@code run} is not cached, because another takes its position if it is interrupted. */
-    private List<Certificate> loadBundle(CommandRun run, long logPosition) {
+    private List<Certificate> loadBundle(CommandProgress run, long logPosition) {
         return logPosition == run.logPosition
                 ? run.getCertificates(networkId)
                 : bundlesByPosition.getOrLoad(

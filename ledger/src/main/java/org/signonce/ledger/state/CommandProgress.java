@@ -11,7 +11,7 @@ import org.signonce.protocol.crypto.NetworkId;
  * The progress of one command. Its certificates, operations or releases are its items, and any other command is one item. An item
  * makes all its lookups before its first change, so missing history interrupts a command only between two items.
  */
-public final class CommandRun {
+public final class CommandProgress {
     final Command command;
     final long logPosition;
     final int itemCount;
@@ -24,7 +24,7 @@ public final class CommandRun {
     boolean hasChanged;
     private @Nullable List<Certificate> certificates;
 
-    public CommandRun(Command command, long logPosition) {
+    public CommandProgress(Command command, long logPosition) {
         this.command = command;
         this.logPosition = logPosition;
         itemCount = switch (command) {
