@@ -1,6 +1,7 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.CommandResult.runCommand;
@@ -16,7 +17,10 @@ import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeProbe;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
+import org.signonce.cluster.local.LocalCluster;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.access.AccessMethods;
@@ -72,6 +76,7 @@ class JoinNetworkTest {
                 .contains("acme");
         waitUntil("the ledger recognizes the operator's certificate", readsSpendFeed);
         acme.runCommand("certificate", "reset-ca", "--discard-current-ca").requireSuccess();
+        restartNodeBeforeTheResetIsAnnounced(acme);
         CLUSTER.runCommand("operator", "announce", operatorDirectory.resolve("announcement.txt"))
                 .requireSuccess();
         assertThat(CLUSTER.runCommand(registerCommittee).stderr()).contains("acme has 0");
@@ -138,6 +143,18 @@ class JoinNetworkTest {
                                 ClusterExtension.TIMEOUT,
                                 callback))
                 .getOrThrow();
+    }
+
+    private static void restartNodeBeforeTheResetIsAnnounced(JoinedOperator operator) throws Exception {
+        try (LocalCluster nodes = LocalCluster.attach(operator.directory())) {
+            NodeSpec node = nodes.getDeployment().nodes().getLast();
+            nodes.restartNode(node);
+            waitUntil("the node has started", () -> NodeProbe.fetchVersion(node) != null);
+            String status = NodeProbe.fetchPage(node, "/status");
+            expectFailure(
+                    "a node that restarts during a CA reset is cut off",
+                    () -> assertThat(status).doesNotContain("was not issued by the current CA"));
+        }
     }
 
     /** The nodes then hold announcements that the ledger lacks. */

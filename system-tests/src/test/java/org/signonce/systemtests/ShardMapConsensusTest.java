@@ -1,6 +1,7 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import java.io.IOException;
@@ -9,8 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.server.raftlog.segmented.LogWriterStall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.signonce.guarantor.map.ShardMap;
@@ -129,6 +132,63 @@ class ShardMapConsensusTest {
             group.stopNodes(1);
 
             assertThat(group.commitUpdates(1)).isEqualTo(version + 1);
+        }
+    }
+
+    @Test
+    void voterThatIsRolledBackToItsTimeAsASpareCatchesUpWithoutAnUpdate() throws Exception {
+        try (var group = new ShardMapGroup(directory, 5)) {
+            group.backUpDisk(4);
+            group.startNodes(1, 2, 3, 4);
+            group.readMap();
+            group.waitForVoters(1, 2, 3, 4);
+
+            group.stopNodes(4);
+            group.restoreDisk(4);
+            group.startNodes(4);
+
+            waitUntil(
+                    "n4 has the log again",
+                    () -> group.getPeer(4).store().listVoterIds().size() == 4);
+        }
+    }
+
+    @Test
+    void leaderWhoseDiskStallsIsReplaced() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4);
+                var stall = new LogWriterStall()) {
+            group.startNodes(0, 1, 2, 3);
+            group.waitForVoters(0, 1, 2, 3);
+            var stalled = new AtomicReference<ShardMapGroup.Peer>();
+            waitUntil(
+                    "a peer leads",
+                    () -> stalled.updateAndGet(_ -> group.findLeader().orElse(null)) != null);
+
+            stall.stallWriter(stalled.get().store().getPeerId());
+
+            waitUntil(
+                    "another peer leads",
+                    () -> group.findLeader()
+                            .filter(peer -> !peer.equals(stalled.get()))
+                            .isPresent());
+            group.commitUpdates(1);
+        }
+    }
+
+    @Test
+    void diskFromBeforeATotalLossDoesNotReplaceTheNewMap() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4)) {
+            group.startNodes(0, 1, 2);
+            long lostVersion = group.commitUpdates(3);
+            group.stopNodes(0, 1, 2);
+            group.initializeAfterTotalLoss(1, 2, 3);
+
+            group.startNodes(0, 1, 2);
+
+            long version = group.readMap().version();
+            expectFailure(
+                    "a backup from before a total loss can overwrite the shard map",
+                    () -> assertThat(version).isLessThan(lostVersion));
         }
     }
 

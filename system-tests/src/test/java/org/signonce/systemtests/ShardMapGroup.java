@@ -211,6 +211,16 @@ final class ShardMapGroup implements AutoCloseable {
         Files.move(directory.resolve("backup"), getDataDirectory(index));
     }
 
+    void initializeAfterTotalLoss(int... indexes) throws IOException {
+        ShardMap map = ShardMap.createGenesis(nodes, List.of(0), 2).withAllShardsLost(System.currentTimeMillis());
+        for (int index : indexes) {
+            Directories.deleteRecursively(getDataDirectory(index));
+            try (ProductionEnvironment environment = createBuilder(index).build()) {
+                environment.runOnLoop(() -> RatisShardMapStore.initializeGenesis(environment.getStorage(), map));
+            }
+        }
+    }
+
     void replaceDisk(int index) throws IOException {
         Directories.deleteRecursively(getDataDirectory(index));
         try (ProductionEnvironment environment = createBuilder(index).build()) {

@@ -22,14 +22,18 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An operator's shard map in embedded Apache Ratis. Reads and updates succeed only on the leader; subscribers on every
  * node receive committed maps. All methods except {@link #close} are called on the event loop.
  */
 public final class RatisShardMapStore implements ShardMapStore, Leadership, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisShardMapStore.class);
     private static final String DIRECTORY_NAME = "shard-map";
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_PROBE_TICKS = 1;
 
     private final Environment environment;
     private final NetworkId networkId;
@@ -40,6 +44,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
     private final SoleVoterCheck soleVoterCheck;
     private final List<Consumer<ShardMap>> listeners = new ArrayList<>();
     private @Nullable ShardMap latestMap;
+    private int pendingProbeTickCount;
 
     /**
      * Opens the store of an initialized {@code dataDirectory}, which also holds the environment's storage.
@@ -101,9 +106,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
 
     /** Hands over leadership, so that the other nodes need not wait for an election timeout, and closes Ratis. */
     public void stop(Runnable onStopped) {
-        Optional<Voter> successor = synchronizer.listReachablePeers().stream()
-                .filter(peer -> !peer.equals(self) && register.listVoters().contains(peer))
-                .findFirst();
+        Optional<Voter> successor = findSuccessor();
         if (isLeader() && successor.isPresent()) {
             register.transferLeadership(successor.get(), _ -> register.stop(onStopped));
         } else {
@@ -187,7 +190,32 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
         } else if (latestMap != null) {
             synchronizer.publishMap(latestMap);
             synchronizer.repairVoters(latestMap);
+            probeLog();
         }
+    }
+
+    /**
+     * Appends an empty entry. Ratis's heartbeats neither resend entries to a voter whose disk was rolled back, nor stop when
+     * the leader's own disk stalls.
+     */
+    private void probeLog() {
+        if (pendingProbeTickCount++ == 0) {
+            register.propose(Value.EMPTY, _ -> pendingProbeTickCount = 0);
+        } else if (pendingProbeTickCount > MAX_PROBE_TICKS) {
+            findSuccessor()
+                    .ifPresent(successor -> register.transferLeadership(
+                            successor,
+                            result -> LOG.warn(
+                                    "The shard map's log is stalled; transferring the leadership to {}: {}",
+                                    successor.nodeId(),
+                                    result.map(_ -> "done"))));
+        }
+    }
+
+    private Optional<Voter> findSuccessor() {
+        return synchronizer.listReachablePeers().stream()
+                .filter(peer -> !peer.equals(self) && register.listVoters().contains(peer))
+                .findFirst();
     }
 
     private void learnMap(ShardMap map) {
