@@ -8,6 +8,7 @@
 | A resumed `replace-ca` admitted a removed node again | It dropped all revocations, although the new CA had issued that node a certificate | Only the run that created the CA drops them |
 | A node with a new disk admitted a node that was revoked before the operator's registration | The ledger never got that announcement | `operator.json` carries it, and `operator register` publishes it |
 | A thief announced serial 2^63-1, and `reset-ca` overflowed | Any serial was accepted | A serial grows by a bounded step |
+| `reset-ca` in an older backup cut the newer nodes off, and exited with 0 | It skipped the comparison with the announced addresses | It fails and names them, before it issues a node certificate |
 | Two runs of `reset-ca` signed one serial | It depended only on the ledger's | It includes the wall time |
 
 Verifying a node's answer was not enough, because every node has the voting key.

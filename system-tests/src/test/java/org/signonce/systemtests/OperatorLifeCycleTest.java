@@ -73,6 +73,9 @@ class OperatorLifeCycleTest {
         assertThat(load.listFailures()).isEmpty();
 
         assertThat(restored.runCommand("certificate", "replace-ca").stderr()).contains("lacks the nodes at");
+        assertThat(outdated.runCommand("certificate", "reset-ca", "--discard-current-ca")
+                        .stderr())
+                .contains("lacks the nodes at");
         for (NodeSpec node : Deployment.load(acme.directory()).nodes()) {
             restored.runCommand(
                             "node", "recover", node.name(), node.toEndpoint().toAddress())

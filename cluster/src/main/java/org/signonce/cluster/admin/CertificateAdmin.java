@@ -142,6 +142,7 @@ public final class CertificateAdmin {
         deployment.updateNetworkFiles(operatorName);
         try (var session = new AdminSession(deployment, operatorName, Duration.ZERO, _ -> {})) {
             var admin = new CertificateAdmin(session);
+            admin.requireOperator().requireAllNodes();
             admin.listUnrevokedNodes()
                     .forEach(node -> authority.issue(node.name(), node.host()).write(deployment.getTlsFile(node)));
             return admin.requireOperator().signResetAnnouncement();

@@ -177,6 +177,10 @@ public final class OperatorAnnouncer {
                     "%s lacks the newest CA; use a newer backup, or run 'signonce certificate reset-ca'"
                             .formatted(session.deployment.directory()));
         }
+        requireAllNodes();
+    }
+
+    void requireAllNodes() {
         Set<String> unknownAddresses = new TreeSet<>(announced == null ? List.of() : announced.seedAddresses());
         session.callNodes(listOwnNodes(), GuarantorMethods.GET_ROUTING_TABLE, Empty.INSTANCE).values().stream()
                 .filter(CallResult.Success.class::isInstance)
