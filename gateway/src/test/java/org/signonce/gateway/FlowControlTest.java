@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -34,13 +35,44 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GUARANTORS, 4", "GATEWAYS, 6"})
+    @CsvSource({"GUARANTORS, 2", "GATEWAYS, 6"})
     void recoversAfterAllGatewaysPause(Bottleneck bottleneck, int recoverySeconds) {
         var fleet = new TerminalFleet(bottleneck, IGNORE_ADVICE_SHARE);
 
         pauseGateways(fleet);
 
         assertRecovery(fleet, NORMAL_LOAD, recoverySeconds);
+    }
+
+    @Test
+    void gatewayBottleneckRecoversWithinTwoSecondsAfterAllGatewaysPause() {
+        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, IGNORE_ADVICE_SHARE);
+        pauseGateways(fleet);
+
+        fleet.runLoad(NORMAL_LOAD, 2);
+        Interval recovered = fleet.runLoad(NORMAL_LOAD, 2);
+        fleet.runLoad(0, 1);
+
+        expectFailure(
+                "recovery from a pause takes over 2 s",
+                () -> assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99));
+    }
+
+    @Test
+    void gatewayBottleneckKeepsNineTenthsOfItsGoodputAtThreeTimesCapacity() {
+        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, IGNORE_ADVICE_SHARE);
+        fleet.runLoad(NORMAL_LOAD, 1);
+
+        Interval overload = fleet.runLoad(3, 10);
+        fleet.runLoad(NORMAL_LOAD, 3);
+        Interval recovered = fleet.runLoad(NORMAL_LOAD, 2);
+        fleet.runLoad(0, 1);
+
+        assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
+        expectFailure(
+                "an overload costs over a tenth of the goodput",
+                () -> assertThat(overload.getGoodputPerSecond())
+                        .isGreaterThan(0.9 * Bottleneck.GATEWAYS.capacityPerSecond));
     }
 
     /** The control, which shows that the simulation can find a collapse. */
@@ -62,8 +94,8 @@ class FlowControlTest {
 
         Interval overload = fleet.runLoad(3, 10);
 
-        assertRecovery(fleet, NORMAL_LOAD, 4);
-        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.8 * Bottleneck.GUARANTORS.capacityPerSecond);
+        assertRecovery(fleet, NORMAL_LOAD, 3);
+        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.9 * Bottleneck.GUARANTORS.capacityPerSecond);
     }
 
     /** A latency that no queue causes must not keep the terminals throttled. */

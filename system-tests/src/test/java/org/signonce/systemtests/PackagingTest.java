@@ -1,7 +1,6 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.signonce.systemtests.Processes.runProcess;
 
 import java.io.IOException;
@@ -39,7 +38,6 @@ class PackagingTest {
 
     @BeforeAll
     static void cloneAndBuild() throws Exception {
-        assumeTrue(Files.exists(CHECKOUT.resolve(".git")), "the sources are not a git checkout");
         clone = root.resolve("clone");
         runProcess(root, "git", "clone", "--quiet", "--depth=1", CHECKOUT.toUri(), clone);
         runProcess(root, clone.resolve("signonce"), "version");

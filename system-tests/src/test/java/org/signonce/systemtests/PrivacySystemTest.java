@@ -27,6 +27,7 @@ import org.signonce.cluster.Role;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
@@ -151,7 +152,9 @@ class PrivacySystemTest {
                         spend.inputs().getFirst().lockId())
                 .getOrThrow();
         assertThat(lock.lock()).isEqualTo(payment.locks().getFirst().lock());
-        assertThat(lock.proof()).isNotNull();
+        assertThat(new SpendValidator(CLUSTER.getNetwork().parameters())
+                        .verifyLockProof(spend.inputs().getFirst().lockId(), lock.proof()))
+                .isTrue();
         assertThat(lock.spentAmount()).isZero();
         assertThat(lock.spentRanges()).isEqualTo(IntervalSet.EMPTY);
     }

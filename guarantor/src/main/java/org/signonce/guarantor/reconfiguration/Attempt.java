@@ -2,6 +2,7 @@ package org.signonce.guarantor.reconfiguration;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.signonce.runtime.rpc.CallResult;
 /** The calls, progress and outcome of one reconfiguration. Once it has ended, no continuation runs. */
 final class Attempt implements Cancellable {
     private final Environment environment;
+    private final Map<String, String> failedSourcesByTarget;
     private final Consumer<ReconfigurationProgress> onProgress;
     private final Consumer<ReconfigurationResult> onFinished;
     private ReconfigurationProgress.Step step = ReconfigurationProgress.Step.PRECOPY;
@@ -22,15 +24,26 @@ final class Attempt implements Cancellable {
 
     Attempt(
             Environment environment,
+            Map<String, String> failedSourcesByTarget,
             Consumer<ReconfigurationProgress> onProgress,
             Consumer<ReconfigurationResult> onFinished) {
         this.environment = environment;
+        this.failedSourcesByTarget = failedSourcesByTarget;
         this.onProgress = onProgress;
         this.onFinished = onFinished;
     }
 
     Environment getEnvironment() {
         return environment;
+    }
+
+    void recordFailedCopy(RangeCopy copy) {
+        failedSourcesByTarget.put(copy.target().nodeId(), copy.source().nodeId());
+    }
+
+    @Nullable
+    String findFailedSourceId(String targetId) {
+        return failedSourcesByTarget.get(targetId);
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.member.MemberState;
@@ -75,13 +76,15 @@ final class ParentStates {
     }
 
     /** Returns the nodes from which {@code targetNodeId} must copy. Requires {@link #isReadable}. */
-    List<String> chooseSources(String targetNodeId, Collection<String> preferredNodeIds) {
+    List<String> chooseSources(
+            String targetNodeId, Collection<String> preferredNodeIds, @Nullable String avoidedNodeId) {
         if (parent.isGenesis() || isOriginalProcess(targetNodeId)) {
             return List.of();
         }
         // Backups come before the primary, which has the most other work.
         List<String> candidates = parent.getNodeIds().reversed().stream()
                 .sorted(Comparator.comparing((String nodeId) -> !nodeId.equals(targetNodeId))
+                        .thenComparing(nodeId -> nodeId.equals(avoidedNodeId))
                         .thenComparing(nodeId -> !preferredNodeIds.contains(nodeId)))
                 .toList();
         Optional<String> original =

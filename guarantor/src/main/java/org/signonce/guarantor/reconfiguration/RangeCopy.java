@@ -8,6 +8,7 @@ import org.signonce.guarantor.member.CopyRequest;
 import org.signonce.guarantor.member.CopyResponse;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.protocol.KeyRange;
+import org.signonce.runtime.rpc.CallResult;
 
 /** Drives the copy of one key range from one source to one new member. */
 record RangeCopy(ShardConfiguration parent, KeyRange range, NodeEntry source, NodeEntry target) {
@@ -45,14 +46,19 @@ record RangeCopy(ShardConfiguration parent, KeyRange range, NodeEntry source, No
 
     private void runPass(Attempt attempt, long bytesPerSecond, Consumer<CopyResponse> onPassFinished) {
         CopyRequest request = new CopyRequest(parent, range, source, bytesPerSecond);
-        attempt.tryCall(
-                target, MemberMethods.COPY, request, STEP_TIMEOUT, attempt.requireSuccess(target.nodeId(), response -> {
-                    attempt.addCopiedLocks(response.lockCount());
-                    if (response.isPassFinished()) {
-                        onPassFinished.accept(response);
-                    } else {
-                        runPass(attempt, bytesPerSecond, onPassFinished);
-                    }
-                }));
+        Consumer<CallResult<CopyResponse>> onResult = attempt.requireSuccess(target.nodeId(), response -> {
+            attempt.addCopiedLocks(response.lockCount());
+            if (response.isPassFinished()) {
+                onPassFinished.accept(response);
+            } else {
+                runPass(attempt, bytesPerSecond, onPassFinished);
+            }
+        });
+        attempt.tryCall(target, MemberMethods.COPY, request, STEP_TIMEOUT, result -> {
+            if (result instanceof CallResult.Failure) {
+                attempt.recordFailedCopy(this);
+            }
+            onResult.accept(result);
+        });
     }
 }

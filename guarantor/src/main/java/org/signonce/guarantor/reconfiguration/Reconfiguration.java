@@ -154,7 +154,8 @@ final class Reconfiguration {
             ShardMap map, ParentStates parentStates, ReconfigurationPlan.Child child, List<RangeCopy> copies) {
         ShardConfiguration parent = parentStates.getParent();
         for (String targetId : child.nodeIds()) {
-            for (String sourceId : parentStates.chooseSources(targetId, precopySourceIds)) {
+            for (String sourceId :
+                    parentStates.chooseSources(targetId, precopySourceIds, attempt.findFailedSourceId(targetId))) {
                 copies.add(new RangeCopy(
                         parent, parent.intersect(child.range()), map.getNode(sourceId), map.getNode(targetId)));
             }

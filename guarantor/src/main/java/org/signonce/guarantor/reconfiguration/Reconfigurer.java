@@ -1,5 +1,7 @@
 package org.signonce.guarantor.reconfiguration;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.protocol.Arguments;
@@ -15,6 +17,9 @@ public final class Reconfigurer {
     private final Environment environment;
     private final ShardMapStore store;
 
+    /** The node from which each node has last failed to copy. */
+    private final Map<String, String> failedSourcesByTarget = new HashMap<>();
+
     public Reconfigurer(Environment environment, ShardMapStore store) {
         this.environment = environment;
         this.store = store;
@@ -25,7 +30,7 @@ public final class Reconfigurer {
             ReconfigurationPlan plan,
             Consumer<ReconfigurationProgress> onProgress,
             Consumer<ReconfigurationResult> onFinished) {
-        Attempt attempt = new Attempt(environment, onProgress, onFinished);
+        Attempt attempt = new Attempt(environment, failedSourcesByTarget, onProgress, onFinished);
         new Reconfiguration(attempt, store, plan).start();
         return attempt;
     }
@@ -41,7 +46,7 @@ public final class Reconfigurer {
             Consumer<ReconfigurationProgress> onProgress,
             Consumer<ReconfigurationResult> onFinished) {
         Arguments.requirePositive("minLockHeight", minLockHeight);
-        Attempt attempt = new Attempt(environment, onProgress, onFinished);
+        Attempt attempt = new Attempt(environment, failedSourcesByTarget, onProgress, onFinished);
         new Reconfiguration(attempt, store, plan).startReopen(minLockHeight);
         return attempt;
     }

@@ -72,6 +72,10 @@ public final class SimulatedShardMap {
     }
 
     /** Returns the committed map. */
+    public Endpoint getEndpoint() {
+        return endpoint;
+    }
+
     public ShardMap getMap() {
         return map;
     }

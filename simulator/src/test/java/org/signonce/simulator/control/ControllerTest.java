@@ -52,6 +52,36 @@ class ControllerTest {
     }
 
     @Test
+    void copiesFromAnotherMemberIfTheSpareCannotReachTheFirst() {
+        for (int crashedIndex = 1; crashedIndex <= 2; crashedIndex++) {
+            startOperator(1, 16, ControllerConfig.DEFAULTS);
+            List<String> memberIds = listShards().getFirst().getNodeIds();
+            String spareId = operator.getNodeIds().stream()
+                    .filter(nodeId -> !memberIds.contains(nodeId))
+                    .findFirst()
+                    .orElseThrow();
+            simulation
+                    .getNetwork()
+                    .blockLink(
+                            operator.getMachine(spareId).getEndpoint(),
+                            operator.getMachine(memberIds.get(3 - crashedIndex)).getEndpoint());
+            // After the crash only the primary reaches a majority of the voters, so only it can lead.
+            for (String nodeId : List.of(spareId, memberIds.get(1), memberIds.get(2))) {
+                simulation
+                        .getNetwork()
+                        .blockLink(
+                                operator.getMachine(nodeId).getEndpoint(),
+                                operator.getShardMap().getEndpoint());
+            }
+            simulation.runFor(FAILOVER_LIMIT);
+
+            operator.getMachine(memberIds.get(crashedIndex)).kill();
+
+            assertThat(measureTimeUntilVoted()).isLessThan(FAILOVER_LIMIT);
+        }
+    }
+
+    @Test
     void signsAgainWithinFiveSecondsOfABrokenLinkBetweenAnyTwoNodes() {
         for (int source = 0; source < 4; source++) {
             for (int destination = source + 1; destination < 4; destination++) {

@@ -42,6 +42,7 @@ final class InvalidSpendScenario extends PeriodicScenario {
         FOREIGN_LOCK,
         RANGE_OUT_OF_BOUNDS,
         UNSIGNED_HEADER,
+        FOREIGN_PROOF_KEY,
         WRONG_PAYEE,
         WRONG_AMOUNT,
         MISSING_QUORUM,
@@ -102,7 +103,8 @@ final class InvalidSpendScenario extends PeriodicScenario {
                             flaw,
                             new Coins(coins.networkId(), foreignKey, coins.locks(), coins.offset(), coins.amount()));
                 case RANGE_OUT_OF_BOUNDS -> sendEverywhere(flaw, coins.withRange(lock.amount() - 1, 2));
-                case UNSIGNED_HEADER -> sendEverywhere(flaw, coins.withLocks(List.of(forgeLock(proven))));
+                case UNSIGNED_HEADER, FOREIGN_PROOF_KEY ->
+                    sendEverywhere(flaw, coins.withLocks(List.of(forgeLock(flaw, proven))));
                 case WRONG_PAYEE ->
                     sendToGateway(
                             flaw,
@@ -116,13 +118,19 @@ final class InvalidSpendScenario extends PeriodicScenario {
             }
         }
 
-        /** Returns a lock that no batch created, with another lock's signature or a path to a header that the ledger did not sign. */
-        private ProvenLock forgeLock(ProvenLock genuine) throws InterruptedException {
+        /** Returns a lock that no batch created, with a foreign key's signature or a path to a header that the ledger did not sign. */
+        private ProvenLock forgeLock(Flaw flaw, ProvenLock genuine) throws InterruptedException {
             NetworkId networkId = attacker.getParameters().networkId();
             Lock lock =
                     new Lock(genuine.lock().terms(), genuine.lock().amount(), Hash.createRandom(attacker.getRandom()));
-            if (attacker.getRandom().nextBoolean()) {
-                return new ProvenLock(lock, genuine.proof());
+            if (flaw == Flaw.FOREIGN_PROOF_KEY) {
+                return new ProvenLock(
+                        lock,
+                        LockProof.LedgerSignature.sign(
+                                networkId,
+                                lock.computeId(networkId),
+                                genuine.proof().getLockNumber(),
+                                foreignKey));
             }
             MerkleTree tree = MerkleTree.build(networkId, List.of(lock.computeId(networkId)));
             SealedBatch batch = attacker.getContext()
