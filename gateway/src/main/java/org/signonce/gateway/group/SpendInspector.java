@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -211,7 +212,7 @@ public final class SpendInspector {
             for (int index : List.copyOf(callbacksByIndex.keySet())) {
                 Verdict verdict = rule.decideClaim(claims, index, answers);
                 if (verdict != Verdict.UNKNOWN || callCount == 0) {
-                    callbacksByIndex.remove(index).accept(verdict);
+                    Objects.requireNonNull(callbacksByIndex.remove(index)).accept(verdict);
                 }
             }
         }
