@@ -38,7 +38,7 @@ class RollingUpgradeTest {
     private static final String WORKLOAD = """
             {
               "traffic": {
-                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0, "merkle_proofs": %b,
+                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0, "merkle_proofs": MERKLE_PROOFS,
                 "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
                 "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
               },
@@ -116,7 +116,7 @@ class RollingUpgradeTest {
                 _ -> {});
         var workload = WorkloadFile.parse(
                 "workload",
-                WORKLOAD.formatted(isFromVersion2()),
+                WORKLOAD.replace("MERKLE_PROOFS", String.valueOf(isFromVersion2())),
                 new WorkloadFile.Overrides(null, durationSeconds, null));
         BenchReport report = new ReportBuilder(List.of(BenchRun.runWorkload(workload, options, List.of(scenarios))))
                 .buildReport(List.of(), List.of());
