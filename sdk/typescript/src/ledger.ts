@@ -279,6 +279,8 @@ const METHODS = {
   },
 };
 
+export const registryCodec = METHODS.getRegistry.response;
+
 export type Funds = ReturnType<typeof METHODS.watchFunds.response.read>;
 export type Registry = ReturnType<typeof METHODS.getRegistry.response.read>;
 export type OperatorRecord = Registry["operators"][number];
@@ -365,10 +367,16 @@ export class Ledger {
     return getOnlyElement(receipt.decisions);
   }
 
-  async getTimeMillis(): Promise<bigint> {
+  async getTimeMillis(timeoutMillis?: number): Promise<bigint> {
     const { networkId, genesisTimeMillis, batchIntervalMillis } = this.#network;
     const nonce = generateHex(32);
-    const { height, signature } = await this.#call(this.#network.getRegistryPartition(), METHODS.getTime, nonce);
+    const { height, signature } = await this.#call(
+      this.#network.getRegistryPartition(),
+      METHODS.getTime,
+      nonce,
+      0,
+      timeoutMillis,
+    );
     this.#requireSignature(computeHash(networkId, "ledger/time", nonce, encode(varint, height)), signature);
     return genesisTimeMillis + height * batchIntervalMillis;
   }
@@ -444,14 +452,14 @@ export class Ledger {
   }
 
   /** Returns, for each spend, its status and where its value is. */
-  async getSpendDetails(spends: readonly Spend[]): Promise<SpendDetails[]> {
+  async getSpendDetails(spends: readonly Spend[], timeoutMillis?: number): Promise<SpendDetails[]> {
     const partitions = spends.map((spend) => this.#network.getOwnerPartition(spend));
     const details: SpendDetails[] = [];
     for (const partition of new Set(partitions)) {
       const indexes = [...partitions.keys()].filter((index) => partitions[index] === partition);
       for (const chunk of splitIntoChunks(indexes, MAX_QUERY_SPENDS)) {
         const request = chunk.map((index) => spends[index] as Spend);
-        const answers = await this.#call(partition, METHODS.getSpendDetails, request);
+        const answers = await this.#call(partition, METHODS.getSpendDetails, request, 0, timeoutMillis);
         for (const [position, index] of chunk.entries()) details[index] = answers[position] as SpendDetails;
       }
     }
@@ -459,16 +467,18 @@ export class Ledger {
   }
 
   /** Returns all committees, including those registered after genesis, and evidence against each convicted operator. */
-  getRegistry() {
-    return this.#call(this.#network.getRegistryPartition(), METHODS.getRegistry, undefined);
+  getRegistry(timeoutMillis?: number) {
+    return this.#call(this.#network.getRegistryPartition(), METHODS.getRegistry, undefined, 0, timeoutMillis);
   }
 
   /** Returns the current addresses and CA of each operator that has changed them. */
-  async getAnnouncedOperators(): Promise<OperatorRecord[]> {
+  async getAnnouncedOperators(timeoutMillis?: number): Promise<OperatorRecord[]> {
     const announcements = await this.#call(
       this.#network.getRegistryPartition(),
       METHODS.getAnnouncements,
       "00".repeat(32),
+      0,
+      timeoutMillis,
     );
     return announcements.map(({ operator }) => operator);
   }
@@ -498,8 +508,14 @@ export class Ledger {
     }
   }
 
-  #call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, waitMillis = 0): Promise<R> {
-    const deadline = new Deadline(this.#timeoutMillis);
+  #call<Q, R>(
+    endpoint: Endpoint,
+    method: Method<Q, R>,
+    request: NoInfer<Q>,
+    waitMillis = 0,
+    timeoutMillis = this.#timeoutMillis,
+  ): Promise<R> {
+    const deadline = new Deadline(timeoutMillis);
     return retryUntil(`ledger method ${method.id}`, deadline, () =>
       this.#transport.call(
         endpoint,

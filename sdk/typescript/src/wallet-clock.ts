@@ -42,14 +42,23 @@ export class LedgerClock {
 
   /** Uses both clocks, because the wall clock can step back and the monotonic one stops while the device is suspended. */
   estimateTimeMillis(): bigint {
-    const monotonicElapsedMillis = this.#monotonicMillis === undefined ? 0 : performance.now() - this.#monotonicMillis;
-    return this.timeMillis + BigInt(Math.floor(Math.max(monotonicElapsedMillis, this.#getWallElapsedMillis())));
+    const elapsedMillis = Math.max(this.#getMonotonicElapsedMillis(), this.#getWallElapsedMillis());
+    return this.timeMillis + BigInt(Math.floor(elapsedMillis));
+  }
+
+  /** Misses the time for which the wallet was closed or suspended. */
+  estimateWithoutWallClock(): bigint {
+    return this.timeMillis + BigInt(Math.floor(this.#getMonotonicElapsedMillis()));
   }
 
   /** If neither clock tells the elapsed time, the recovery delay of a spend starts at the next synchronization. */
   estimateSigningTimeMillis(): bigint {
     const isUnknown = this.#monotonicMillis === undefined && this.#getWallElapsedMillis() < 0;
     return isUnknown ? VARINT_LIMIT - 1n : this.estimateTimeMillis();
+  }
+
+  #getMonotonicElapsedMillis(): number {
+    return this.#monotonicMillis === undefined ? 0 : performance.now() - this.#monotonicMillis;
   }
 
   #getWallElapsedMillis(): number {

@@ -9,18 +9,23 @@ import {
   Ledger,
   type LedgerOptions,
   type Operation,
+  type Registry,
   type SignedOperation,
 } from "./ledger.js";
 import type { Network } from "./network.js";
 import type { Committee, LockTerms } from "./objects.js";
 import type { Signer } from "./signer.js";
 import { TaskQueues } from "./task-queues.js";
+import { CallError } from "./transport.js";
 import { ArrivalReader } from "./wallet-arrivals.js";
 import { type Balance, computeBalance, type Wait } from "./wallet-balance.js";
 import { Committees } from "./wallet-committees.js";
 import { WalletError } from "./wallet-error.js";
 import { listSpendableRanges, sumRanges } from "./wallet-selection.js";
 import { getMaximum, type WalletState } from "./wallet-state.js";
+
+const REGISTRY_KEY = "ledger";
+const REGISTRY_TIMEOUT_MILLIS = 3_000;
 
 export type WalletOptions = LedgerOptions &
   GatewayOptions & {
@@ -104,9 +109,10 @@ export class WalletContext {
 
   /** Ledger time, which advances in batches, also ends the delay of what an earlier process has signed. */
   isOverdue(timerKey: string, startLedgerMillis: bigint): boolean {
-    const monotonicMillis = performance.now() - (this.state.releaseTimers.get(timerKey) ?? this.#openedMillis);
+    const startMillis = this.state.releaseTimers.get(timerKey);
+    if (startMillis !== undefined) return performance.now() - startMillis >= this.#releaseDelayMillis;
     const ledgerMillis = Number(this.state.clock.timeMillis - startLedgerMillis - this.network.batchIntervalMillis);
-    return Math.max(monotonicMillis, ledgerMillis) >= this.#releaseDelayMillis;
+    return Math.max(performance.now() - this.#openedMillis, ledgerMillis) >= this.#releaseDelayMillis;
   }
 
   async signOperation(operation: Operation): Promise<SignedOperation> {
@@ -114,17 +120,48 @@ export class WalletContext {
     return { body, signature: await this.signer.sign(computeOperationId(this.network.networkId, body)) };
   }
 
-  async readCommittees(): Promise<Committees> {
-    const [registry, announced] = await Promise.all([this.ledger.getRegistry(), this.ledger.getAnnouncedOperators()]);
-    this.#guarantors.updateOperators([...registry.operators, ...announced]);
-    const committees = new Committees(registry, this.#guarantors);
-    this.knownCommittees = committees.registry.committees;
-    await this.state.write(this.state.updateSummary({ committeePenalties: committees.computePenalties() }));
+  async readCommittees(timeoutMillis?: number): Promise<Committees> {
+    const { ledger, state } = this;
+    const [listed, announced] = await Promise.all([
+      ledger.getRegistry(timeoutMillis),
+      ledger.getAnnouncedOperators(timeoutMillis),
+    ]);
+    const registry = { ...listed, operators: [...listed.operators, ...announced] };
+    const committees = this.#applyRegistry(registry);
+    await state.write([
+      ...state.registries.update(REGISTRY_KEY, registry),
+      ...state.updateSummary({ committeePenalties: committees.computePenalties() }),
+    ]);
     return committees;
   }
 
+  #applyRegistry(registry: Registry): Committees {
+    this.#guarantors.updateOperators(registry.operators);
+    this.knownCommittees = registry.committees;
+    return new Committees(registry, this.#guarantors);
+  }
+
   async chooseTerms(owner: Hex, needsNoCheck: (committee: Committee) => boolean): Promise<LockTerms> {
-    const committees = await this.readCommittees();
+    return this.createTerms(owner, await this.requireCommittee(await this.readCommittees(), owner, needsNoCheck));
+  }
+
+  /** A transfer does not depend on the ledger, so without a prompt answer this returns the stored registry and an estimate. */
+  async readRecentCommittees(): Promise<[Committees, timeMillis: bigint]> {
+    const stored = this.state.registries.entries.get(REGISTRY_KEY);
+    const timeoutMillis = stored && REGISTRY_TIMEOUT_MILLIS;
+    try {
+      return [await this.readCommittees(timeoutMillis), await this.ledger.getTimeMillis(timeoutMillis)];
+    } catch (error) {
+      if (!(error instanceof CallError && error.retryable) || stored === undefined) throw error;
+      return [this.#applyRegistry(stored), this.state.clock.estimateWithoutWallClock()];
+    }
+  }
+
+  async requireCommittee(
+    committees: Committees,
+    owner: Hex,
+    needsNoCheck: (committee: Committee) => boolean,
+  ): Promise<Committee> {
     const { registry } = committees;
     if (registry.committees.every(({ id }) => registry.retiredIds.includes(id))) {
       throw new WalletError(
@@ -139,11 +176,11 @@ export class WalletContext {
         "too few of the network's operators answer; nothing has moved, so try again later",
       );
     }
-    return this.createTerms(owner, committee);
+    return committee;
   }
 
-  async createTerms(owner: Hex, { id: committeeId }: Committee): Promise<LockTerms> {
-    const fallbackTimeMillis = (await this.ledger.getTimeMillis()) + this.network.lockLifetimeMillis;
+  async createTerms(owner: Hex, { id: committeeId }: Committee, timeMillis?: bigint): Promise<LockTerms> {
+    const fallbackTimeMillis = (timeMillis ?? (await this.ledger.getTimeMillis())) + this.network.lockLifetimeMillis;
     return { owner, committeeId, fallbackTimeMillis };
   }
 }

@@ -90,6 +90,13 @@ export class LockFunder {
     }
   }
 
+  /** A queued reclaim without an entry in `relocks` is the user's, so maintenance leaves its lock and its amount alone. */
+  async reclaimLocks(): Promise<Hex[]> {
+    const { state } = this.context;
+    await state.write([...state.relocks.entries.keys()].map((lockId) => state.relocks.delete(lockId)));
+    return this.queueReclaims([...state.locks.entries.keys()]);
+  }
+
   /** Returns those of `lockIds` whose reclaim this call has queued. */
   async queueReclaims(lockIds: readonly Hex[]): Promise<Hex[]> {
     const { ledger, state } = this.context;
@@ -142,6 +149,7 @@ export class LockFunder {
     const amount = state.locks.entries.get(lockId)?.lock.amount ?? 0n;
     await state.write([
       state.fundings.delete(lockId),
+      ...(available < amount ? state.requestRefundScan() : []),
       ...(outcome === "applied"
         ? state.updateSummary({ available: getMaximum(available - amount, 0n) })
         : [state.locks.delete(lockId), ...state.history.setStatus(lockId, "failed")]),

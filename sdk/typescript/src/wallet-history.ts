@@ -1,5 +1,6 @@
 import { count, enumeration, type Hex, optional, prefixed, struct, varint } from "./codec.js";
 import { hashCodec } from "./crypto.js";
+import { type Spend, spendCodec } from "./objects.js";
 import type { Change, Store } from "./store.js";
 import { Table } from "./table.js";
 
@@ -46,12 +47,19 @@ export class History {
   /** Oldest first. */
   readonly #ids: Hex[];
 
-  private constructor(private readonly table: Table<HistoryEntry>) {
+  private constructor(
+    private readonly table: Table<HistoryEntry>,
+    /** By ID, the spend of each payment, with which the ledger finds its refunds. */
+    readonly spends: Table<Spend>,
+  ) {
     this.#ids = [...table.entries.values()].sort((a, b) => a.index - b.index).map(({ id }) => id);
   }
 
   static async load(store: Store): Promise<History> {
-    return new History(await Table.load(store, "history/", entryCodec));
+    return new History(
+      await Table.load(store, "history/", entryCodec),
+      await Table.load(store, "history-spend/", prefixed(1, spendCodec)),
+    );
   }
 
   /** Returns the newest first. */
@@ -78,7 +86,10 @@ export class History {
     } as const;
     this.#ids.push(entry.id);
     const oldIds = this.#ids.splice(0, this.#ids.length - MAX_HISTORY_LENGTH);
-    return [this.table.set(entry.id, { ...defaults, ...entry }), ...oldIds.map((id) => this.table.delete(id))];
+    return [
+      this.table.set(entry.id, { ...defaults, ...entry }),
+      ...oldIds.flatMap((id) => [this.table.delete(id), this.spends.delete(id)]),
+    ];
   }
 
   setStatus(id: Hex, status: HistoryEntry["status"]): Change[] {

@@ -4,15 +4,33 @@ import { MAX_RELEASE_ORDERS } from "./gateway.js";
 import { splitIntoChunks } from "./ledger.js";
 import { type Input, inputCodec, type ProvenLock } from "./objects.js";
 import type { WalletContext } from "./wallet-context.js";
-import { type KnownSpend, planRecovery } from "./wallet-recovery-plan.js";
+import { type KnownSpend, type LiveLock, planRecovery } from "./wallet-recovery-plan.js";
 import type { Reading } from "./wallet-refresh.js";
-import { getSpend, type PaymentRecord, paysOwner, type WaitingRange } from "./wallet-state.js";
+import { getSpend, type PaymentRecord, paysOwner, type WaitingRange, type WalletState } from "./wallet-state.js";
 
 function getRole(record: PaymentRecord): KnownSpend["role"] {
   const spend = getSpend(record);
   if (paysOwner(spend) && spend.paymentId.terminalId === 0n) return "own_transfer";
   if (spend.payee.kind === "account") return "tap";
   return record.state === "transfer" ? "pending_transfer" : "refused_transfer";
+}
+
+/** Returns the inputs of overdue spends that may lie in gaps which the ledger has merged away. */
+function listHiddenRanges(state: WalletState, locks: readonly LiveLock[], spends: readonly KnownSpend[]): Input[] {
+  const lockIds = new Set(
+    locks.flatMap(({ lockId, isExpired }) => (!isExpired && state.getProgress(lockId).hiddenAmount > 0n ? lockId : [])),
+  );
+  for (const [key, { lockId }] of state.unconfirmedRanges)
+    if (!lockIds.has(lockId)) state.unconfirmedRanges.delete(key);
+  return spends
+    .filter(({ role, isOverdue, isVoided }) => isOverdue && (role === "tap" || role === "refused_transfer" || isVoided))
+    .flatMap(({ inputs }) => inputs)
+    .filter(
+      ({ lockId, offset, amount }) =>
+        lockIds.has(lockId) &&
+        !state.unconfirmedRanges.has(`${lockId}/${offset}`) &&
+        state.getProgress(lockId).settledRanges.some(({ start, end }) => start <= offset && offset + amount <= end),
+    );
 }
 
 /** Returns the ranges that are not consumed yet. */
@@ -30,6 +48,9 @@ async function orderReleases(
     })),
   );
   const outcomes = await gateways.releaseCoins(orders);
+  for (const range of ranges.filter((_, index) => outcomes[index] === "consumed")) {
+    state.unconfirmedRanges.set(`${range.lockId}/${range.offset}`, range);
+  }
   const credits = orders.filter(
     ({ provenLock }, index) =>
       outcomes[index] === "consumed" && !reading.fundsByCommittee.get(provenLock.lock.terms.committeeId)?.isCollecting,
@@ -74,7 +95,14 @@ export async function releaseOverdueCoins(context: WalletContext, reading: Readi
   }
   await state.write(spends.flatMap(({ key, isVoided }) => (isVoided ? state.abandonTransfer(key) : [])));
   await state.awaitDurability();
-  const { orders } = planRecovery(locks, spends);
+  const orders = [
+    ...planRecovery(locks, spends).orders,
+    ...listHiddenRanges(
+      state,
+      locks,
+      spends.filter(({ key }) => !reading.certifiedKeys.has(key)),
+    ),
+  ];
   const waitingRanges: WaitingRange[] = [];
   for (const chunk of splitIntoChunks(orders, MAX_RELEASE_ORDERS))
     waitingRanges.push(...(await orderReleases(context, chunk, reading)));

@@ -1,5 +1,4 @@
 import type { Hex } from "./codec.js";
-import { computeHash } from "./crypto.js";
 import {
   type Funds,
   type Ledger,
@@ -21,16 +20,16 @@ import { expireRequests } from "./wallet-requests.js";
 import { getMaximum, getMinimum, getSpend, listHeldInputs, paysOwner, type WalletState } from "./wallet-state.js";
 
 const RETENTION_MILLIS = 24n * 3_600_000n;
-const MAX_REFUND_LOOKUPS = 64;
 const PAYING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "claimed"];
 const CONSUMING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "returned"];
 
-/** `voidedKeys` names the payment records that the ledger has reversed. */
+/** `voidedKeys` names the payment records that the ledger has reversed, and `certifiedKeys` those whose certificate it has. */
 export type Reading = {
   creditedHeight: bigint;
   statuses: LockStatus[];
   fundsByCommittee: Map<number, Funds>;
   voidedKeys: Set<string>;
+  certifiedKeys: Set<string>;
 };
 
 function isPastRecoveryDelay(network: Network, { clock }: WalletState, signedAtMillis: bigint): boolean {
@@ -68,6 +67,7 @@ export class Refresh {
     const timeMillis = await ledger.getTimeMillis();
     await state.write([
       ...expireRequests(state, timeMillis),
+      ...this.#correctPastTimes(timeMillis),
       state.clock.setTime(timeMillis),
       ...this.#correctFutureTimes(),
     ]);
@@ -91,15 +91,19 @@ export class Refresh {
     });
 
     const mayHaveRefund =
-      returnedAmount > 0n || account.balance - account.reservedAmount > state.getSummary().available;
+      returnedAmount > 0n || account.balance - account.reservedAmount !== state.getSummary().available;
     const changes = [
       ...spends.flatMap(({ spend, details }) => this.#addOwnNewLock(spend, details)),
       ...statuses.flatMap((status) => [...this.#recordArrival(status), ...this.#mergeLock(status)]),
+      ...(mayHaveRefund ? state.requestRefundScan() : []),
       ...state.scans.update("locks", true),
       ...spends.flatMap(({ spend, details }) => this.#addSettledRanges(spend, details)),
       ...spends.flatMap(({ spend, details }) => this.#recordOutcome(spend, details)),
       ...spends.flatMap(({ key, details, amount, owed }) => this.#updateRecord(key, details, amount + owed > 0n)),
       ...this.#deleteOldRecords(),
+      ...[...state.returnLocks.entries].flatMap(([id, endMillis]) =>
+        endMillis < timeMillis ? state.returnLocks.delete(id) : [],
+      ),
       ...this.#deleteReleases(
         account.creditedHeight,
         spends.flatMap(({ spend, details }) => (details.certificate ? spend.inputs : [])),
@@ -114,7 +118,6 @@ export class Refresh {
     await state.write(changes);
     await this.#resynchronizeOffsets(statuses);
     await state.write([...state.locks.entries].flatMap(([id, { nextOffset }]) => this.#observeOffset(id, nextOffset)));
-    if (mayHaveRefund) await this.#recordRefunds();
     for (const key of state.releaseTimers.keys()) {
       if (!state.payments.entries.has(key) && !state.locks.entries.has(key)) state.releaseTimers.delete(key);
     }
@@ -122,28 +125,9 @@ export class Refresh {
       creditedHeight: account.creditedHeight,
       statuses,
       fundsByCommittee,
+      certifiedKeys: new Set(spends.flatMap(({ key, details }) => (details.certificate ? key : []))),
       voidedKeys: new Set(spends.flatMap(({ key, details }) => (details.reversal ? key : []))),
     };
-  }
-
-  /** Adds the refunds and late reversals of the newest taps to the history. */
-  async #recordRefunds(): Promise<void> {
-    const { networkId } = this.network;
-    const { history, payments } = this.state;
-    const spends = [...payments.entries.values()]
-      .sort((a, b) => Number(b.signedAtMillis - a.signedAtMillis))
-      .slice(0, MAX_REFUND_LOOKUPS)
-      .map(getSpend);
-    const changes = (await this.ledger.getSpendDetails(spends)).flatMap(
-      ({ reversal, refundedAmount: amount }, index) => {
-        const spendId = computeSpendId(networkId, spends[index] as Spend);
-        if (reversal !== undefined) return history.setStatus(spendId, "failed");
-        const id = computeHash(networkId, "wallet/refund", spendId);
-        const counterparty = history.findEntry(spendId)?.counterparty;
-        return amount === 0n ? [] : history.addEntry({ id, kind: "refund", status: "completed", amount, counterparty });
-      },
-    );
-    await this.state.write(changes);
   }
 
   /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
@@ -181,9 +165,10 @@ export class Refresh {
   }
 
   #recordArrival({ lock, proof }: LockStatus): Change[] {
-    const { history, locks, restoredLocks, scans } = this.state;
+    const { history, locks, restoredLocks, returnLocks, scans } = this.state;
     const lockId = computeLockId(this.network.networkId, lock);
     if (locks.entries.has(lockId)) return proof === undefined ? [] : history.setStatus(lockId, "completed");
+    if (returnLocks.entries.has(lockId)) return [returnLocks.delete(lockId)];
     return [
       ...(scans.entries.size === 0 ? [restoredLocks.set(lockId, true)] : []),
       ...history.addEntry({ id: lock.fundingId, kind: "received", status: "completed", amount: lock.amount }),
@@ -257,6 +242,19 @@ export class Refresh {
       return [isTap ? payments.set(key, { ...record, state: "resolved" }) : payments.delete(key)];
     }
     return isConsumed && certificate === undefined ? this.state.abandonTransfer(key) : [];
+  }
+
+  /** If the estimate of ledger time is behind, so are those of the spends since the last reading, which would be overdue early. */
+  #correctPastTimes(timeMillis: bigint): Change[] {
+    const { payments, clock } = this.state;
+    const lagMillis = timeMillis - clock.estimateTimeMillis();
+    return [...payments.entries]
+      .filter(
+        ([, { signedAtMillis }]) => lagMillis > 0n && clock.timeMillis <= signedAtMillis && signedAtMillis < timeMillis,
+      )
+      .map(([key, record]) =>
+        payments.set(key, { ...record, signedAtMillis: getMinimum(timeMillis, record.signedAtMillis + lagMillis) }),
+      );
   }
 
   /** An estimate of ledger time runs ahead after a clock step or a ledger stall. */

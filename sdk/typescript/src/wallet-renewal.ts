@@ -1,4 +1,5 @@
-import type { Committee, LockTerms } from "./objects.js";
+import type { LockStatus } from "./ledger.js";
+import { type Committee, computeLockId, type LockTerms } from "./objects.js";
 import { sumUnspentCoins } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
@@ -15,11 +16,25 @@ export function isDueForRenewal(context: WalletContext, { fallbackTimeMillis }: 
 /**
  * Moves coins into a new lock if their lock is due for renewal, if their committee is closed or compromised, or if they
  * are in too many locks or committees for one spend. Moving coins cannot pay, so at most half of the funds move at once.
+ * A lock that the user has reclaimed stays.
  */
-export async function renewLocks(transfers: TransferSender, committees: Committees): Promise<void> {
+export async function renewLocks(
+  transfers: TransferSender,
+  committees: Committees,
+  statuses: readonly LockStatus[],
+): Promise<void> {
   const { context } = transfers;
   const { owner, state } = context;
-  const listRanges = () => listSpendableRanges(state.locks.entries, context.computeMinFallbackTime());
+  const withdrawnIds = new Set(
+    statuses
+      .filter((status) => status.state === "reclaim_queued")
+      .map(({ lock }) => computeLockId(context.network.networkId, lock))
+      .filter((lockId) => !state.relocks.entries.has(lockId)),
+  );
+  const listRanges = () =>
+    listSpendableRanges(state.locks.entries, context.computeMinFallbackTime()).filter(
+      ({ input }) => !withdrawnIds.has(input.lockId),
+    );
   const planMoves = (target: Committee) => {
     const ownSpends = [...state.payments.entries.values()].map(getSpend).filter(paysOwner);
     const movingAmount = ownSpends.reduce((sum, spend) => sum + sumUnspentCoins(state, spend), 0n);

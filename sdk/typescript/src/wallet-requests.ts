@@ -7,6 +7,9 @@ import { WalletError } from "./wallet-error.js";
 import type { WalletState } from "./wallet-state.js";
 
 const MAX_REQUEST_ID_LENGTH = 64;
+/** As `InvisibleCharacters` in Java: spaces and the joiners U+200C and U+200D are allowed only inside an ID. */
+const INVISIBLE_PATTERN =
+  /^[\p{Zs}\p{Cf}]|[\p{Zs}\p{Cf}]$|(?!\u200C|\u200D)[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\u115F\u1160\u2800\u3164\uFFA0]|\u034F/u;
 /** Twice the promised 24 h, because ledger time runs fast after an outage. */
 const RETENTION_MILLIS = 48n * 3_600_000n;
 
@@ -23,8 +26,14 @@ export function createRequestKey({ requests }: WalletState, requestId: string | 
     throw new RangeError(`requestId must be a string of 1 to ${MAX_REQUEST_ID_LENGTH} characters, got "${requestId}"`);
   }
   const requestKey = `requestId=${requestId}`;
-  // UTF-8 replaces every unpaired surrogate. Only IndexedDB has kept such an ID of an earlier release unchanged.
-  if (/\p{Surrogate}/u.test(requestId) && !requests.entries.has(requestKey)) {
+  if (requests.entries.has(requestKey)) return requestKey;
+  const invisible = INVISIBLE_PATTERN.exec(requestId);
+  if (invisible !== null) {
+    const codePoint = invisible[0].codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0");
+    throw new RangeError(`requestId has the invisible character U+${codePoint} at index ${invisible.index}`);
+  }
+  // UTF-8 replaces every unpaired surrogate, so the store would not keep the ID.
+  if (/\p{Surrogate}/u.test(requestId)) {
     throw new RangeError(
       "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character",
     );

@@ -17,10 +17,7 @@ export async function collectReturns(
   }
 }
 
-/**
- * Moves each return balance into a lock, and returns whether any has moved. Nothing is stored first, because the value is always in
- * the balance or in a lock that the ledger lists.
- */
+/** Moves each return balance into a lock, and returns whether any has moved. */
 export async function lockReturns(
   context: WalletContext,
   committees: Committees,
@@ -37,14 +34,20 @@ export async function lockReturns(
     if (target === undefined) continue;
     const payee = { kind: "lock", terms: await context.createTerms(context.owner, target) } as const;
     const move = await context.signOperation({ kind: "moveReturns", committeeId, payee, amount });
-    if ((await context.ledger.submitOperation(move)).outcome !== "applied") continue;
     const {
       network: { networkId },
       state,
     } = context;
     const lock = { terms: payee.terms, amount, fundingId: computeOperationId(networkId, move.body) };
+    const lockId = computeLockId(networkId, lock);
+    await state.write([state.returnLocks.set(lockId, lock.terms.fallbackTimeMillis)]);
+    if ((await context.ledger.submitOperation(move)).outcome !== "applied") {
+      await state.write([state.returnLocks.delete(lockId)]);
+      continue;
+    }
     await state.write([
-      state.locks.set(computeLockId(networkId, lock), { lock, proof: undefined, nextOffset: 0n }),
+      state.returnLocks.delete(lockId),
+      state.locks.set(lockId, { lock, proof: undefined, nextOffset: 0n }),
       ...state.updateSummary({ incoming: state.getSummary().incoming - amount }),
     ]);
     hasMoved = true;

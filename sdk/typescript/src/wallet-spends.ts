@@ -97,7 +97,10 @@ export class SpendSigner {
     const changes = track(payment);
     const amount = sumAmounts(spend.inputs);
     if (payee.kind === "account") {
-      changes.push(...state.history.addEntry({ id, kind: "payment", amount, counterparty: payee.account }));
+      changes.push(
+        ...state.history.addEntry({ id, kind: "payment", amount, counterparty: payee.account }),
+        state.history.spends.set(id, spend),
+      );
     } else if (payee.terms.owner !== owner) {
       changes.push(...state.history.addEntry({ id, kind: "sent", amount, counterparty: payee.terms.owner }));
     }

@@ -13,7 +13,14 @@ import {
   transform,
   varint,
 } from "./codec.js";
-import { type Interval, type SignedOperation, signedOperationCodec, splitIntoChunks } from "./ledger.js";
+import {
+  type Interval,
+  type Registry,
+  registryCodec,
+  type SignedOperation,
+  signedOperationCodec,
+  splitIntoChunks,
+} from "./ledger.js";
 import {
   committeeIdCodec,
   type Input,
@@ -113,6 +120,8 @@ const summaryCodec = struct<Summary>({
 export class WalletState {
   /** By record key or lock ID, the monotonic time at which this process started the release delay. */
   readonly releaseTimers = new Map<string, number>();
+  /** By lock ID and offset, the consumed ranges of locks with hidden coins, which no reading of the ledger can confirm. */
+  readonly unconfirmedRanges = new Map<string, Input>();
 
   private constructor(
     readonly store: Store,
@@ -133,6 +142,12 @@ export class WalletState {
     readonly relocks: Table<{ amount: bigint; fallbackTimeMillis: bigint }>,
     /** By range, released coins on their way to the account, and the first batch that can credit them. */
     readonly releases: Table<{ amount: bigint; height: bigint }>,
+    /** By lock ID, the fallback times of the locks into which the wallet has asked to move returns, until it holds them. */
+    readonly returnLocks: Table<bigint>,
+    /** Has an entry while money has arrived that the history may not explain. */
+    readonly refundScans: Table<boolean>,
+    /** The registry that was read last, with the announced operators. */
+    readonly registries: Table<Registry>,
     readonly history: History,
     readonly clock: LedgerClock,
     private readonly summaries: Table<Summary>,
@@ -150,6 +165,9 @@ export class WalletState {
       await Table.load(store, "scan/", bool),
       await Table.load(store, "relock/", prefixed(1, struct({ amount: varint, fallbackTimeMillis: varint }))),
       await Table.load(store, "release/", prefixed(1, struct({ amount: varint, height: varint }))),
+      await Table.load(store, "return-lock/", prefixed(1, varint)),
+      await Table.load(store, "refund-scan/", prefixed(1, bool)),
+      await Table.load(store, "registry/", prefixed(1, registryCodec)),
       await History.load(store),
       await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),
@@ -193,6 +211,10 @@ export class WalletState {
       ...offsetChanges,
       payments.set(recordKey, { payment, signedAtMillis: this.clock.estimateSigningTimeMillis(), state }),
     ];
+  }
+
+  requestRefundScan(): Change[] {
+    return this.refundScans.update("payments", true);
   }
 
   /** Stops submitting a transfer. */

@@ -1,7 +1,15 @@
 import { encode, type Hex } from "./codec.js";
 import { generateHex } from "./crypto.js";
 import type { Refused } from "./gateway.js";
-import { amountCodec, computeSpendId, type LockTerms, type Payment, type Spend, sumAmounts } from "./objects.js";
+import {
+  amountCodec,
+  type Committee,
+  computeSpendId,
+  type LockTerms,
+  type Payment,
+  type Spend,
+  sumAmounts,
+} from "./objects.js";
 import { validatePublicKey } from "./public-key.js";
 import { isRetryable, type RefusalCode } from "./refusals.js";
 import { Deadline } from "./retry.js";
@@ -13,7 +21,7 @@ import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
 import { reachesPayee } from "./wallet-refresh.js";
 import { createRequestKey, createReuseError, markAnswered, type RequestOptions } from "./wallet-requests.js";
-import type { Selection } from "./wallet-selection.js";
+import { listSpendableRanges, type Selection } from "./wallet-selection.js";
 import type { SpendSigner } from "./wallet-spends.js";
 import { getSpend } from "./wallet-state.js";
 
@@ -39,7 +47,16 @@ export class TransferSender {
     const requestKey = createRequestKey(context.state, options?.requestId);
     const select = () => this.spends.selectInputs(amount);
     const startTransfer = async () => {
-      const terms = await context.chooseTerms(owner, ({ id }) => select()[0]?.provenLock.lock.terms.committeeId === id);
+      const [committees, timeMillis] = await context.readRecentCommittees();
+      const countRanges = (atMillis?: bigint) =>
+        listSpendableRanges(context.state.locks.entries, context.computeMinFallbackTime(atMillis)).length;
+      if (countRanges(timeMillis) < countRanges()) await this.synchronize();
+      const isSource = ({ id }: Committee) => select()[0]?.provenLock.lock.terms.committeeId === id;
+      const terms = await context.createTerms(
+        owner,
+        await context.requireCommittee(committees, owner, isSource),
+        timeMillis,
+      );
       const answer = (await this.sendInputs(select, terms, requestKey)) as TransferOutcome;
       const spend = context.state.requests.entries.get(requestKey)?.transfer as Spend;
       return answer.kind === "refused" ? this.#readOutcome(spend, answer.code) : answer;

@@ -4,7 +4,10 @@ import type { WalletContext } from "./wallet-context.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
 import { getSpend } from "./wallet-state.js";
 
-/** The first release stored no invoice digests, and derived the recovery spend of a `recovering` tap from the tap. */
+/**
+ * The first release stored no invoice digests, and derived the recovery spend of a `recovering` tap from the tap. Version 0.3.0
+ * stored no spends with its history.
+ */
 export async function upgradeRecords({ network, signer, state }: WalletContext, invoices: PaidInvoices): Promise<void> {
   const changes: Change[][] = [];
   for (const [key, record] of [...state.payments.entries]) {
@@ -12,6 +15,8 @@ export async function upgradeRecords({ network, signer, state }: WalletContext, 
     if (record.state === "transfer" || spend.payee.kind === "lock") continue;
     const digest = computeInvoiceDigest(network.networkId, spend.owner, spend.payee.account, spend.paymentId);
     if (!invoices.has(digest)) changes.push(invoices.add(digest));
+    const spendId = computeSpendId(network.networkId, spend);
+    if (state.history.findEntry(spendId) !== undefined) changes.push(state.history.spends.update(spendId, spend));
     if (record.state !== "recovering") continue;
     const paymentId = { terminalId: 0n, nonce: spend.paymentId.nonce };
     const recovery: Spend = { ...spend, payee: { kind: "account", account: spend.owner }, paymentId };

@@ -17,6 +17,7 @@ import {
 } from "./wallet-keys.js";
 import { releaseOverdueCoins } from "./wallet-recovery.js";
 import { Refresh } from "./wallet-refresh.js";
+import { recordRefunds } from "./wallet-refunds.js";
 import { renewLocks } from "./wallet-renewal.js";
 import type { RequestOptions } from "./wallet-requests.js";
 import { collectReturns, lockReturns } from "./wallet-returns.js";
@@ -162,7 +163,7 @@ export class Wallet {
 
   /** Queues the return of each lock's unspent coins to the account at its fallback time. The locks stay spendable. */
   reclaim(): Promise<Hex[]> {
-    return this.#context.runLedgerTask(() => this.#funder.queueReclaims([...this.#context.state.locks.entries.keys()]));
+    return this.#context.runLedgerTask(() => this.#funder.reclaimLocks());
   }
 
   /**
@@ -179,9 +180,10 @@ export class Wallet {
       if (await releaseOverdueCoins(context, reading)) reading = await refresh();
       if (await lockReturns(context, committees, reading.fundsByCommittee)) reading = await refresh();
       await this.#transfers.submitPending();
-      await renewLocks(this.#transfers, committees);
+      await renewLocks(this.#transfers, committees, reading.statuses);
       await this.#funder.recycleLocks(reading.statuses);
       if (this.#watcher !== undefined) await collectReturns(context, reading.fundsByCommittee);
+      await recordRefunds(context);
       return this.getBalance();
     });
   }

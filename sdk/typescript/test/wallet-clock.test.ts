@@ -39,3 +39,14 @@ test("a wall clock that is a year ahead expires no lock, tap or record", async (
   assert.deepEqual([spendable, unsettled], [600n, 300n]);
   assert.deepEqual(await wallet.pay(invoice), payment);
 });
+
+for (const restarts of [false, true]) {
+  test(`a tap in progress is not released after ledger time has outrun the wallet's clocks, with restarts=${restarts}`, async (context) => {
+    const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+    transport.startGateways();
+    transport.sealBatches(600n, 0);
+    await wallet.pay(createInvoice(300n));
+
+    assert.equal((await (restarts ? await openAfterCrash() : wallet).synchronize()).unsettled, 300n);
+  });
+}

@@ -35,6 +35,10 @@ const { networkId } = ANCHORS;
 const OPERATOR_SIGNERS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)));
 const OPERATOR_KEYS = OPERATOR_SIGNERS.map(({ publicKey }) => publicKey);
 
+const getRealMillis = performance.now.bind(performance);
+let skippedMillis = 0;
+performance.now = () => getRealMillis() + skippedMillis;
+
 /** Two disjoint committees of 5-of-7. */
 export const WIDE_NETWORK_FILE: NetworkFile = {
   ...NETWORK_FILE,
@@ -307,8 +311,9 @@ export class MockNetwork extends MockTransport {
     return true;
   }
 
-  /** Each batch advances ledger time by a second. */
-  sealBatches(batchCount: bigint): void {
+  /** Each batch advances ledger time by a second, and by default the monotonic clock too. */
+  sealBatches(batchCount: bigint, elapsedMillis = 1_000 * Number(batchCount)): void {
+    skippedMillis += elapsedMillis;
     this.#height += batchCount;
     this.#accountBalance += this.#creditInTransit;
     this.#creditInTransit = 0n;

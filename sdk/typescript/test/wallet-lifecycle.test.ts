@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { generateHex } from "../src/crypto.js";
+import type { PaymentRequest } from "../src/gateway.js";
 import type { LockStatus } from "../src/ledger.js";
 import { WebCryptoSigner } from "../src/signer.js";
 import { verifyPayment } from "../src/verifier.js";
@@ -12,8 +13,11 @@ import {
   createWallet,
   EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
+  GET_REGISTRY,
+  GET_TIME,
   MockNetwork,
   NETWORK,
+  SUBMIT_PAYMENTS,
 } from "./wallet-fixtures.js";
 
 const HOUR_BATCHES = 3_600n;
@@ -62,4 +66,46 @@ test("a wallet that comes online 23 h before its fallback time says so, and lock
   transport.handlers[GET_ACCOUNT_DETAILS] = () => ({ ...EMPTY_ACCOUNT, balance: 1_500n });
   const { pending, account } = await wallet.synchronize();
   assert.deepEqual([pending, account], [1_000n, 500n]);
+});
+
+test("a lock that the user has reclaimed is neither renewed nor locked again", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  await wallet.reclaim();
+  const status = Object.assign(statuses[0] as LockStatus, { state: "reclaim_queued" });
+  transport.sealBatches(25n * 24n * HOUR_BATCHES);
+  await wallet.synchronize();
+  assert.deepEqual(transport.getCalls(SUBMIT_PAYMENTS), []);
+
+  transport.sealBatches(6n * 24n * HOUR_BATCHES);
+  Object.assign(status, { state: "reclaimed" });
+  transport.handlers[GET_ACCOUNT_DETAILS] = () => ({ ...EMPTY_ACCOUNT, balance: 1_000n });
+  assert.equal((await wallet.synchronize()).account, 1_000n);
+});
+
+test("a restarted wallet sends without the ledger, and not into a retired committee", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.retiredIds.push(0);
+  transport.migrationEndKeyHash = 0n;
+  await wallet.synchronize();
+  for (const methodId of [GET_REGISTRY, GET_TIME]) delete transport.handlers[methodId];
+
+  const { kind } = await (await openAfterCrash()).send(NETWORK.ledgerKey, 400n, { requestId: "order-1" });
+
+  const [request] = transport.getCalls(SUBMIT_PAYMENTS).flatMap((call) => call.request as PaymentRequest[]);
+  const fallbackTimeMillis = NETWORK.genesisTimeMillis + NETWORK.lockLifetimeMillis;
+  assert.equal(kind, "accepted");
+  assert.deepEqual(request?.payment.signedSpend.spend.payee, {
+    kind: "lock",
+    terms: { owner: NETWORK.ledgerKey, committeeId: 1, fallbackTimeMillis },
+  });
+});
+
+test("a send signs nothing with a lock that has expired since the last synchronization", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.sealBatches(31n * 24n * HOUR_BATCHES);
+
+  await assert.rejects(wallet.send(NETWORK.ledgerKey, 400n, { requestId: "order-1" }), /1000 more has expired/);
 });

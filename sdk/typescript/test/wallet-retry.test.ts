@@ -86,16 +86,19 @@ test("a funding that the store has failed to write is never submitted", async (c
 test("a request ID keeps its identity or is refused", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
   transport.startGateways();
-  for (const requestId of ["gift \uD83C", "\uDF81 gift", "\uDF81\uD83C"]) {
-    await assert.rejects(wallet.send(ANCHORS.ledgerKey, 10n, { requestId }), /RangeError.*unpaired surrogate/);
-    await assert.rejects(wallet.fund(10n, { requestId }), /RangeError.*unpaired surrogate/);
+  for (const requestId of ["gift \uD83C", "\uDF81 gift", "\uDF81\uD83C", "gift\u00A0", " gift", "gi\u200Bft"]) {
+    await assert.rejects(
+      wallet.send(ANCHORS.ledgerKey, 10n, { requestId }),
+      /RangeError.*(unpaired surrogate|invisible character)/,
+    );
+    await assert.rejects(wallet.fund(10n, { requestId }), /RangeError.*(unpaired surrogate|invisible character)/);
   }
-  const requestIds = ["", " ", "?", "\0", "\u00A0", "\uFEFF", "\uFFFD", "\u{1F381}"].map((prefix) => `${prefix}gift`);
+  const requestIds = ["", "?", "1 ", "\u00E9", "e\u0301", "\uFFFD", "\u{1F381}"].map((prefix) => `${prefix}gift`);
   for (const requestId of requestIds) await wallet.send(ANCHORS.ledgerKey, 10n, { requestId });
   const restarted = await openAfterCrash();
   for (const requestId of requestIds) await restarted.send(ANCHORS.ledgerKey, 10n, { requestId });
 
-  assert.equal(restarted.getBalance().spendable, 920n);
+  assert.equal(restarted.getBalance().spendable, 930n);
 });
 
 for (const answer of [{ kind: "refused", code: "conflict" }, { kind: "accepted" }]) {

@@ -103,7 +103,7 @@ final class HistoryLog {
     /** Completes when all records are durable, and frees the space of evicted ones. */
     CompletableFuture<Void> commitRecords() {
         CompletableFuture<Void> durable = new CompletableFuture<>();
-        log.awaitDurable(() -> {
+        seal.update(() -> {
             if (positionsByKey.size() == MAX_RECORDS) {
                 log.deleteBefore(positionsByKey.firstEntry().getValue());
             }

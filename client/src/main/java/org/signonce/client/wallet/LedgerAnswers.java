@@ -47,7 +47,9 @@ final class LedgerAnswers {
         for (int index = 0; index < spends.size(); index++) {
             Lock lock = getOwnNewLock(spends.get(index), details.get(index));
             if (lock != null) {
-                state.addLock(lock, true);
+                // A move that was in progress during a reclaim belongs to that reclaim.
+                state.addLock(lock, true).isWithdrawn |= state.listHeldInputs(spends.get(index).spend).stream()
+                        .anyMatch(input -> state.getLock(input).isWithdrawn);
             }
         }
         locks.forEach(this::applyLock);
@@ -105,8 +107,7 @@ final class LedgerAnswers {
         state.owedAmount += owedAmount;
         applyCoins(open, details);
         boolean isPayment = open.kind == OpenSpend.Kind.PAYMENT;
-        boolean isDecided = details.status().certificate() != null
-                || (state.isFullyConsumed(open.spend) && (isPayment || state.isConsumed(open.spend)));
+        boolean isDecided = details.status().certificate() != null || state.isFullyConsumed(open.spend);
         if (isDecided) {
             store.history.appendRecord(
                     HistoryRecord.ofSpend(open, HistoryEntry.State.FAILED, store.clock.estimateTimeMillis(environment))

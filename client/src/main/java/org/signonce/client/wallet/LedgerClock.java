@@ -31,8 +31,13 @@ record LedgerClock(
 
     /** Uses both clocks, because the wall clock can step back and the monotonic one stops while the device is suspended. */
     long estimateTimeMillis(Environment environment) {
-        long monotonicElapsedMillis = monotonicMillis == null ? 0 : environment.getMonotonicMillis() - monotonicMillis;
-        return ledgerTimeMillis + Math.max(monotonicElapsedMillis, environment.getWallMillis() - wallMillis);
+        return Math.max(
+                estimateWithoutWallClock(environment), ledgerTimeMillis + environment.getWallMillis() - wallMillis);
+    }
+
+    /** Misses the time for which the wallet was closed or suspended. */
+    long estimateWithoutWallClock(Environment environment) {
+        return ledgerTimeMillis + (monotonicMillis == null ? 0 : environment.getMonotonicMillis() - monotonicMillis);
     }
 
     /** If neither clock tells the elapsed time, the release delay of a spend starts at the next refresh. */

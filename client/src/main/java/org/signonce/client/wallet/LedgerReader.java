@@ -103,7 +103,8 @@ final class LedgerReader {
     CompletableFuture<Long> tryReadRegistryAndTime() {
         int partition = selectPartition();
         CompletableFuture<Long> timeMillis = new CompletableFuture<>();
-        environment.schedule(REGISTRY_TIMEOUT, () -> timeMillis.complete(store.clock.estimateTimeMillis(environment)));
+        environment.schedule(
+                REGISTRY_TIMEOUT, () -> timeMillis.complete(store.clock.estimateWithoutWallClock(environment)));
         var _ = Futures.<PartitionStatus>call(callback -> ledger.getStatus(partition, callback))
                 .thenAcceptBoth(
                         readRegistry(partition),
@@ -128,10 +129,23 @@ final class LedgerReader {
 
     private void applyTime(PartitionStatus status) {
         sealedHeight = status.getSealedHeight();
+        correctSigningTimes(status.sealedHeader().header().timeMillis());
         store.clock = store.clock.observeTime(
                 status.sealedHeader().header().timeMillis(),
                 ledger.getRouting().directory().parameters().batchIntervalMillis(),
                 environment);
+    }
+
+    /** If the estimate of ledger time is behind, so are those of the spends since the last refresh, which would be overdue early. */
+    private void correctSigningTimes(long timeMillis) {
+        long lagMillis = Math.max(0, timeMillis - store.clock.estimateTimeMillis(environment));
+        for (OpenSpend open : state.openSpends.values()) {
+            long signedMillis = open.signingTime.ledgerTimeMillis();
+            if (signedMillis >= store.clock.ledgerTimeMillis() && signedMillis < timeMillis) {
+                open.signingTime = new SigningTime(
+                        Math.min(timeMillis, signedMillis + lagMillis), open.signingTime.monotonicMillis());
+            }
+        }
     }
 
     private CompletableFuture<Void> readRegistry(int partition) {

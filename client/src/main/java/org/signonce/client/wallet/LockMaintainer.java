@@ -43,7 +43,7 @@ record LockMaintainer(
         WalletState state = context.store().state;
         long timeMillis = context.store().clock.ledgerTimeMillis();
         var reclaims = refresher.runTask(() -> funder.queueReclaims(state.locks.values().stream()
-                .filter(held -> context.schedule().isDueForRenewal(held.lock, timeMillis))
+                .filter(held -> held.isWithdrawn || context.schedule().isDueForRenewal(held.lock, timeMillis))
                 .toList()));
         RenewalPlanner planner = new RenewalPlanner(state, context.schedule(), context.committees());
         return finder.findCommittee(

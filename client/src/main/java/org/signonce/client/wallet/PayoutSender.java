@@ -65,7 +65,7 @@ record PayoutSender(TransferService transfers, RequestIndex requests, List<Payou
         Optional<Hash> storedDigest = store.history.findPayoutDigest(listId);
         if (storedDigest.isEmpty()) {
             if (!isRepeated) {
-                requests.requireUnused(requestKey);
+                requests.validateNewKey(requestKey);
             }
             store.history.appendPayoutDigest(listId, digest);
         } else if (!storedDigest.get().equals(digest)) {

@@ -41,6 +41,9 @@ final class RangeRecovery {
     private final Backoff backoff;
     private final Set<Input> orderedRanges = new HashSet<>();
 
+    /** The consumed ranges of locks with hidden coins, which no refresh can confirm. */
+    private final Set<Input> unconfirmedRanges = new HashSet<>();
+
     /** The monotonic time at which background maintenance orders the waiting ranges again. */
     private long retryMillis;
 
@@ -63,6 +66,7 @@ final class RangeRecovery {
 
     /** Returns whether coins may have returned. Without {@code repeatsAll}, waiting ranges are ordered with a backoff. */
     CompletableFuture<Boolean> recoverRanges(boolean repeatsAll) {
+        unconfirmedRanges.removeIf(range -> !hasHiddenCoins(range));
         List<OpenSpend> spends = List.copyOf(state.openSpends.values());
         return voidSpends(planRecovery().voidIndexes().stream().map(spends::get).toList())
                 .thenCompose(_ -> releaseRanges(planRecovery().orders(), repeatsAll));
@@ -96,7 +100,7 @@ final class RangeRecovery {
 
     private RecoveryPlanner.Plan planRecovery() {
         long timeMillis = store.clock.ledgerTimeMillis();
-        return RecoveryPlanner.planRecovery(
+        RecoveryPlanner.Plan plan = RecoveryPlanner.planRecovery(
                 state.locks.values().stream()
                         .filter(HeldLock::isReady)
                         .map(held -> new RecoveryPlanner.LiveLock(
@@ -112,6 +116,25 @@ final class RangeRecovery {
                                 timer.isOverdue(open.signingTime),
                                 open.kind == OpenSpend.Kind.VOIDED_TRANSFER))
                         .toList());
+        return new RecoveryPlanner.Plan(
+                plan.voidIndexes(),
+                Stream.concat(plan.orders().stream(), streamHiddenRanges(timeMillis))
+                        .toList());
+    }
+
+    /** Returns the inputs of failed spends that may lie in gaps which the ledger has merged away. */
+    private Stream<Input> streamHiddenRanges(long timeMillis) {
+        return state.openSpends.values().stream()
+                .filter(open -> open.hasFailed && timer.isOverdue(open.signingTime))
+                .flatMap(open -> open.spend.inputs().stream())
+                .filter(input -> hasHiddenCoins(input)
+                        && !unconfirmedRanges.contains(input)
+                        && state.getLock(input).settledRanges.contains(input.offset(), input.end())
+                        && schedule.isSpendable(state.getLock(input).lock, timeMillis));
+    }
+
+    private boolean hasHiddenCoins(Input range) {
+        return state.locks.containsKey(range.lockId()) && state.getLock(range).hiddenAmount > 0;
     }
 
     /** A refusal means that the certificate came first, which the next refresh shows. */
@@ -197,6 +220,9 @@ final class RangeRecovery {
 
     /** Only the ledger says where coins are, so even a consumed range stays listed until a refresh confirms that. */
     private void recordOutcome(Input range, ReleaseOutcome outcome) {
+        if (outcome == ReleaseOutcome.CONSUMED && hasHiddenCoins(range)) {
+            unconfirmedRanges.add(range);
+        }
         state.waitingRanges.putLast(
                 range,
                 switch (outcome) {

@@ -11,7 +11,7 @@ import org.signonce.protocol.Spend;
 
 /**
  * Decides which coins move into a new lock: those of locks that near their end, whose committee is retired or
- * compromised, or that one spend could soon not take together. Moving coins cannot pay until the ledger attests the new lock,
+ * compromised, or that one spend could soon not take together. A lock that the user has reclaimed stays. Moving coins cannot pay until the ledger attests the new lock,
  * and the device may go offline before that, so each step leaves at least half of the wallet's funds spendable.
  */
 final class RenewalPlanner {
@@ -38,6 +38,7 @@ final class RenewalPlanner {
         List<HeldLock> staying = new ArrayList<>();
         for (HeldLock held : state.locks.values()) {
             if (held.isReady()
+                    && !held.isWithdrawn
                     && held.getUnsignedAmount() > 0
                     && schedule.isSpendable(held.lock, timeMillis)
                     && committees.canCertify(held.lock.committeeId())) {

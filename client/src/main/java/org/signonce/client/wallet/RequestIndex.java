@@ -24,7 +24,8 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
     }
 
     /** Call this in the event loop turn that stores a new request. */
-    void requireUnused(String requestKey) {
+    void validateNewKey(String requestKey) {
+        RequestTable.requireVisibleId(requestKey);
         if (store.state.requests.findRequest(requestKey) != null
                 || store.history
                         .findPayoutDigest(signer.derivePaymentId(requestKey))

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.InvisibleCharacters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
@@ -14,6 +15,7 @@ import org.signonce.protocol.codec.Encodable;
 
 /** What a wallet has signed for each funding that its caller may repeat. */
 final class RequestTable implements Encodable {
+    private static final String KEY_PREFIX = "requestId=";
     private static final int MAX_REQUEST_ID_LENGTH = 64;
     private static final int MAX_KEY_BYTES = 256;
     private static final int MAX_ANSWERED_COUNT = 256;
@@ -31,7 +33,17 @@ final class RequestTable implements Encodable {
             throw new IllegalArgumentException(
                     "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character");
         }
-        return "requestId=" + requestId;
+        return KEY_PREFIX + requestId;
+    }
+
+    /** Applies to new requests only, so that a stored ID can always be repeated. */
+    static void requireVisibleId(String key) {
+        if (key.startsWith(KEY_PREFIX)) {
+            InvisibleCharacters.describeFirst(key.substring(KEY_PREFIX.length()))
+                    .ifPresent(defect -> {
+                        throw new IllegalArgumentException("requestId " + defect);
+                    });
+        }
     }
 
     static WalletException createReuseError(String key) {

@@ -70,12 +70,15 @@ final class TransferService {
         return repeatTransfer(payout, requestKey)
                 .orElseGet(() -> awaitCapacity()
                         .thenCompose(_ -> refresher.readRecentTime())
+                        .thenCompose(timeMillis -> store.hasExpiryBetween(store.clock.ledgerTimeMillis(), timeMillis)
+                                ? refresher.refresh().thenApply(_ -> timeMillis)
+                                : CompletableFuture.completedFuture(timeMillis))
                         .thenCompose(timeMillis -> finder.requireCommittee(
                                         recipient, committeeId -> funds.needsNoOtherCommittee(amount, committeeId))
                                 .thenCompose(committeeId -> funds.runWithFunds(
                                         amount,
                                         () -> repeatTransfer(payout, requestKey).orElseGet(() -> {
-                                            requests.requireUnused(requestKey);
+                                            requests.validateNewKey(requestKey);
                                             return submitTransfer(createTransfer(
                                                     funds.selectInputs(amount),
                                                     recipient,

@@ -210,7 +210,7 @@ public final class WalletAgent {
                         .thenApply(committeeId -> context.schedule()
                                 .createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()))
                         .thenCompose(terms -> {
-                            requests.requireUnused(requestKey);
+                            requests.validateNewKey(requestKey);
                             return funder.fundLock(terms, amount, requestKey);
                         }));
     }

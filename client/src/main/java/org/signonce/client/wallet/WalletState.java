@@ -205,10 +205,11 @@ final class WalletState implements Encodable {
                 .toList();
     }
 
-    /** Returns whether every coin of the spend is consumed or in a closed lock. */
+    /** Returns whether every coin of the spend is certainly consumed or in a closed lock. */
     boolean isFullyConsumed(Spend spend) {
         return listHeldInputs(spend).stream()
-                .allMatch(input -> getLock(input).settledRanges.contains(input.offset(), input.end()));
+                .allMatch(input -> getLock(input).hiddenAmount == 0
+                        && getLock(input).settledRanges.contains(input.offset(), input.end()));
     }
 
     boolean holdsLocks(Spend spend) {

@@ -38,11 +38,13 @@ final class WalletStore {
     LedgerClock clock;
 
     private final Environment environment;
+    private final LockSchedule schedule;
     private final Storage storage;
     private final LogSeal seal;
     private final RecordLog log;
     private final InvoiceArchive archive;
     private byte[] savedState = new byte[0];
+    private long savedTimeMillis;
     private int spendsSinceCheckpoint;
     private @Nullable CompletableFuture<Void> nextCheckpoint;
 
@@ -50,6 +52,7 @@ final class WalletStore {
 
     WalletStore(Environment environment, NetworkParameters parameters, PublicKey owner) {
         this.environment = environment;
+        schedule = new LockSchedule(parameters);
         storage = environment.getStorage();
         seal = new LogSeal(environment, LOG_NAME);
         log = seal.getLog();
@@ -75,6 +78,7 @@ final class WalletStore {
                     .formatted(ARCHIVE_NAME, archive.getAddedCount(), state.archivedInvoiceCount));
         }
         savedState = state.encode();
+        savedTimeMillis = clock.ledgerTimeMillis();
         records.forEach(record -> state.addSpend(record.body().readFully(OpenSpend::readFrom)));
         spendsSinceCheckpoint = records.size();
     }
@@ -99,6 +103,13 @@ final class WalletStore {
         history.appendRecord(HistoryRecord.ofLock(kind, lock, clock.estimateTimeMillis(environment)));
     }
 
+    /** Returns whether a held lock can pay at the first ledger time and not at the second. */
+    boolean hasExpiryBetween(long startMillis, long endMillis) {
+        return state.locks.values().stream()
+                .anyMatch(held ->
+                        schedule.isSpendable(held.lock, startMillis) && !schedule.isSpendable(held.lock, endMillis));
+    }
+
     boolean hasPaid(PublicKey merchant, PaymentId paymentId) {
         long digest = state.computeInvoiceDigest(merchant, paymentId);
         return state.recentInvoices.contains(digest) || archive.contains(digest);
@@ -116,18 +127,19 @@ final class WalletStore {
         }
     }
 
-    /** Logs the state if it has changed. Every other change is followed by this call before the event loop turn ends. */
+    /** Logs the state if it has changed or a lock has expired. Every other change is followed by this call before the event loop turn ends. */
     void saveCheckpoint() {
         if (state.recentInvoices.size() >= MAX_RECENT_INVOICES) {
             archiveInvoices();
         }
         byte[] encodedState = state.encode();
-        if (!Arrays.equals(encodedState, savedState)) {
+        if (!Arrays.equals(encodedState, savedState) || hasExpiryBetween(savedTimeMillis, clock.ledgerTimeMillis())) {
+            savedTimeMillis = clock.ledgerTimeMillis();
             savedState = encodedState;
             spendsSinceCheckpoint = 0;
             long position = log.append(
                     beginRecord(true).write(clock).writeRaw(encodedState).toByteArray());
-            log.awaitDurable(() -> log.deleteBefore(position));
+            seal.update(() -> log.deleteBefore(position));
             seal.scheduleUpdate();
         }
     }
@@ -146,7 +158,7 @@ final class WalletStore {
 
     CompletableFuture<Void> awaitDurable() {
         CompletableFuture<Void> durable = new CompletableFuture<>();
-        log.awaitDurable(() -> durable.complete(null));
+        seal.update(() -> durable.complete(null));
         return durable;
     }
 

@@ -3,6 +3,7 @@ package org.signonce.simulator.wallet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.client.wallet.Transfer;
@@ -34,6 +35,30 @@ class WalletClockTest {
 
         assertThat(transfer.spend().getPayeeLock().fallbackTimeMillis())
                 .isBetween(expectedMillis - 3 * NetworkScenario.BATCH_INTERVAL_MILLIS, expectedMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-10,false", "-10,true", "10,false", "10,true"})
+    void transferWithoutTheLedgerCreatesALockOfOneLifetimeFromTheLastRefresh(long offsetDays, boolean restarts) {
+        long refreshMillis = shop.simulation.getWallMillis();
+        stepWallClock(offsetDays, restarts);
+        shop.isolate("ledger");
+
+        Transfer transfer = shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift"));
+
+        assertThat(transfer.spend().getPayeeLock().fallbackTimeMillis() - Shop.LONG_LIFETIME_MILLIS)
+                .isBetween(refreshMillis - 3 * NetworkScenario.BATCH_INTERVAL_MILLIS, shop.simulation.getWallMillis());
+    }
+
+    @Test
+    void restartWithASlowClockReleasesNoTapInProgress() {
+        shop.runBatches(60);
+        device.machine.setWallClockOffset(Duration.ofSeconds(-40));
+        device.restartAfterPowerLoss();
+        device.signUnusedPayment(300);
+        device.restartAfterPowerLoss();
+
+        assertThat(device.synchronizeRepeatedly(3, 1_000).unsettled()).isEqualTo(300);
     }
 
     private void stepWallClock(long offsetDays, boolean restarts) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.Futures;
+import org.signonce.client.wallet.Transfer;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Evidence;
@@ -62,6 +63,19 @@ class WalletCommitteeTest {
 
         assertThat(listCommitteeIds(recipient)).containsOnly(1);
         assertThat(listCommitteeIds(device)).containsOnly(1);
+    }
+
+    @Test
+    void remembersARetirementWhenItRestartsWithoutTheLedger() {
+        Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);
+        retireCommittee(0);
+        shop.await(device.wallet.refresh());
+        shop.isolate("ledger");
+        device.restartAfterPowerLoss();
+
+        Transfer transfer = shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift"));
+
+        assertThat(transfer.spend().getPayeeLock().committeeId()).isEqualTo(1);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -239,5 +240,37 @@ class WalletLifeCycleTest {
                 .isEqualTo(RefusalCode.CONFLICT);
         assertThat(shop.await(device.wallet.refresh()).spendable()).isEqualTo(700);
         device.payAccepted(700);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void maintenanceNeitherRenewsNorMergesReclaimedLocks(int lockCount) {
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, 2 * SHORT_LIFETIME_MILLIS));
+        Shop.Device device = shop.createWallet(Shop.MANUAL)
+                .fundLocks(LongStream.generate(() -> 100).limit(lockCount).toArray());
+        shop.await(device.wallet.reclaim());
+
+        for (long elapsedMillis = 0; elapsedMillis < 2 * SHORT_LIFETIME_MILLIS + 5_000; elapsedMillis += 1_000) {
+            shop.simulation.runFor(Duration.ofSeconds(1));
+            shop.await(device.wallet.synchronize());
+        }
+
+        assertThat(device.wallet.getBalance().account()).isEqualTo(100L * lockCount);
+    }
+
+    @Test
+    void lockThatTheLedgerHasShownAsExpiredSignsNothingAlsoAfterARestart() {
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.simulation.runFor(Duration.ofMillis(SHORT_LIFETIME_MILLIS));
+
+        assertThatThrownBy(() -> shop.await(device.wallet.send(shop.credential.merchant(), 10, "gift")))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.AWAITING_RECLAIM);
+        shop.await(device.wallet.awaitDurable());
+        device.restartAfterPowerLoss();
+        assertThatThrownBy(() -> device.signUnusedPayment(10))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.AWAITING_RECLAIM);
     }
 }

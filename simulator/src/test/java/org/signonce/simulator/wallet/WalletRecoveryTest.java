@@ -13,11 +13,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.HistoryEntry;
 import org.signonce.client.wallet.WaitingRange;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.runtime.Cancellable;
@@ -348,5 +350,29 @@ class WalletRecoveryTest {
         Payment payment = shop.await(device.wallet.pay(tap.getInvoice()));
         assertThat(shop.submit(tap, payment).isAccepted()).isFalse();
         return payment;
+    }
+
+    @Test
+    void abandonedTapsInGapsThatTheLedgerHasMergedStayPendingUntilTheyAreReleased() {
+        Shop shop = new Shop(1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(10_000);
+        int pairCount = LockStatus.MAX_SPENT_RANGES + 10;
+        for (int index = 0; index < pairCount; index++) {
+            device.signUnusedPayment(1);
+            device.payAccepted(1);
+        }
+        shop.runBatches(2);
+
+        assertThat(shop.await(device.wallet.fetchHistory(10_000)))
+                .filteredOn(entry -> entry.state() == HistoryEntry.State.FAILED)
+                .isEmpty();
+        for (int count = 0; count < 12; count++) {
+            shop.runBatches(1);
+            shop.await(device.wallet.synchronize());
+        }
+        assertThat(device.wallet.getBalance().spendable()).isEqualTo(10_000L - pairCount);
+        assertThat(shop.await(device.wallet.getHistory(10_000)))
+                .filteredOn(entry -> entry.state() == HistoryEntry.State.FAILED)
+                .hasSize(pairCount);
     }
 }

@@ -194,23 +194,24 @@ class WalletRetryTest {
     void requestIdKeepsItsIdentityOrIsRefused() {
         Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         PublicKey key = shop.credential.merchant();
-        for (String requestId : List.of("gift \uD83C", "\uDF81 gift", "\uDF81\uD83C")) {
+        for (String requestId :
+                List.of("gift \uD83C", "\uDF81 gift", "\uDF81\uD83C", "gift\u00A0", " gift", "gi\u200Bft")) {
             for (CompletableFuture<?> call : List.of(
                     sender.wallet.send(key, 10, requestId),
                     sender.wallet.sendAll(List.of(new Payout(key, 10)), requestId),
                     sender.wallet.fund(10, requestId))) {
                 assertThatThrownBy(() -> shop.await(call))
                         .isInstanceOf(IllegalArgumentException.class)
-                        .hasMessageContaining("unpaired surrogate");
+                        .hasMessageMatching(".*(unpaired surrogate|invisible character).*");
             }
         }
         for (int attempt = 0; attempt < 2; attempt++) {
-            for (String suffix : List.of("", " ", "?", "\0", "\u00A0", "\uFEFF", "\uFFFD", "\uD83C\uDF81")) {
+            for (String suffix : List.of("", "?", " 1", "\u00E9", "e\u0301", "\uFFFD", "\uD83C\uDF81")) {
                 shop.await(sender.wallet.send(key, 10, "gift" + suffix));
             }
             sender.restartAfterPowerLoss();
         }
-        assertThat(sender.wallet.getBalance().spendable()).isEqualTo(920);
+        assertThat(sender.wallet.getBalance().spendable()).isEqualTo(930);
     }
 
     private void assertReuseIsRefused(CompletableFuture<?> call) {

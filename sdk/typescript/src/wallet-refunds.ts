@@ -1,0 +1,38 @@
+import { computeHash } from "./crypto.js";
+import { splitIntoChunks } from "./ledger.js";
+import type { Spend } from "./objects.js";
+import { CallError } from "./transport.js";
+import type { WalletContext } from "./wallet-context.js";
+import { type HistoryEntry, MAX_HISTORY_LENGTH } from "./wallet-history.js";
+
+const CHUNK_SIZE = 64;
+const LOOKUP_TIMEOUT_MILLIS = 5_000;
+
+/**
+ * After money has arrived, adds the refunds and late reversals of all listed payments to the history, newest first. Old payments
+ * may need the ledger's archive, so a lookup that fails is left to the next call.
+ */
+export async function recordRefunds({ ledger, network, state }: WalletContext): Promise<void> {
+  const { history, refundScans } = state;
+  if (refundScans.entries.size === 0) return;
+  const payments = history
+    .listEntries({ limit: MAX_HISTORY_LENGTH })
+    .filter(({ id, status }) => status !== "failed" && history.spends.entries.has(id))
+    .map((entry) => ({ ...entry, spend: history.spends.entries.get(entry.id) as Spend }));
+  for (const chunk of splitIntoChunks(payments, CHUNK_SIZE)) {
+    const spends = chunk.map(({ spend }) => spend);
+    const details = await ledger
+      .getSpendDetails(spends, LOOKUP_TIMEOUT_MILLIS)
+      .catch((error) => (error instanceof CallError ? undefined : Promise.reject(error)));
+    if (details === undefined) return;
+    const changes = details.flatMap(({ reversal, refundedAmount: amount }, index) => {
+      const { id: spendId, counterparty } = chunk[index] as HistoryEntry;
+      const id = computeHash(network.networkId, "wallet/refund", spendId);
+      // A reversed payment costs nothing, so its earlier refund no longer counts either.
+      if (reversal !== undefined) return [spendId, id].flatMap((entryId) => history.setStatus(entryId, "failed"));
+      return amount === 0n ? [] : history.addEntry({ id, kind: "refund", status: "completed", amount, counterparty });
+    });
+    await state.write(changes);
+  }
+  await state.write([...refundScans.entries.keys()].map((key) => refundScans.delete(key)));
+}

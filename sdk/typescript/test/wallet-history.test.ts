@@ -1,0 +1,86 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { decode } from "../src/codec.js";
+import type { ReleaseOrder } from "../src/gateway.js";
+import { computeOperationId, type LockStatus, signedOperationCodec } from "../src/ledger.js";
+import type { Spend } from "../src/objects.js";
+import type { Wallet } from "../src/wallet.js";
+import {
+  createDetails,
+  createInvoice,
+  createLockStatus,
+  createWallet,
+  EMPTY_ACCOUNT,
+  GET_ACCOUNT_DETAILS,
+  GET_SPEND_DETAILS,
+  NETWORK,
+  RELEASE_COINS,
+  SUBMIT_OPERATIONS,
+  WATCH_FUNDS,
+} from "./wallet-fixtures.js";
+
+function listEntries(wallet: Wallet, kind: string): string[] {
+  return wallet
+    .getHistory({ limit: 1_000 })
+    .flatMap((entry) => (entry.kind === kind ? `${entry.amount} ${entry.status}` : []));
+}
+
+for (const fundsFirst of [false, true]) {
+  test(`a refund is listed after a week and 70 later payments, with fundsFirst=${fundsFirst}`, async (context) => {
+    const { wallet, transport, openAfterCrash } = await createWallet(context, 10_000n);
+    for (const amount of [5_000n, ...Array(70).fill(1n)]) transport.submit(await wallet.pay(createInvoice(amount)));
+    for (const batchCount of [60n, 7n * 86_400n]) {
+      transport.sealBatches(batchCount);
+      await wallet.synchronize();
+    }
+    const restarted = await openAfterCrash();
+    transport.handlers[GET_SPEND_DETAILS] = (spends: Spend[]) =>
+      spends.map(({ inputs }) =>
+        createDetails({
+          certificate: { outcome: "settled", height: 1n },
+          refundedAmount: inputs[0]?.offset === 0n ? 3_000n : 0n,
+        }),
+      );
+    transport.handlers[GET_ACCOUNT_DETAILS] = () => ({ ...EMPTY_ACCOUNT, balance: fundsFirst ? 0n : 3_000n });
+    if (fundsFirst) await restarted.fund(3_000n);
+    await restarted.synchronize();
+
+    assert.deepEqual(listEntries(restarted, "refund"), ["3000 completed"]);
+  });
+}
+
+test("a tap in a gap that the ledger has merged is pending until its release", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context, 1_000n);
+  await wallet.pay(createInvoice(100n));
+  const status = Object.assign(statuses[0] as LockStatus, { spentRanges: [{ start: 0n, end: 100n }] });
+  await wallet.synchronize();
+  assert.deepEqual(listEntries(wallet, "payment"), ["100 pending"]);
+
+  transport.handlers[RELEASE_COINS] = ([{ amount }]: [ReleaseOrder]) => {
+    status.spentAmount += amount;
+    return ["consumed"];
+  };
+  transport.sealBatches(20n);
+  assert.equal((await wallet.synchronize()).awaitingReclaim, 0n);
+  assert.deepEqual(listEntries(wallet, "payment"), ["100 failed"]);
+});
+
+test("returned coins are no received transfer after a crash while they are locked", async (context) => {
+  const { wallet, transport, statuses, openAfterCrash } = await createWallet(context);
+  const funds = { isCollecting: true, returnBalance: 280n, returnedTotal: 280n, newLocks: [] };
+  transport.handlers[WATCH_FUNDS] = () => funds;
+  transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => {
+    const { body } = decode(signedOperationCodec, submission.subarray(1));
+    assert.ok(body.operation.kind === "moveReturns" && body.operation.payee.kind === "lock");
+    statuses.push(
+      createLockStatus(wallet.publicKey, 280n, body.operation.payee.terms, computeOperationId(NETWORK.networkId, body)),
+    );
+    funds.returnBalance = 0n;
+    throw new Error("the process has crashed");
+  };
+  await assert.rejects(wallet.synchronize(), /crashed/);
+  const restarted = await openAfterCrash();
+
+  assert.equal((await restarted.synchronize()).spendable, 280n);
+  assert.deepEqual(listEntries(restarted, "received"), []);
+});
