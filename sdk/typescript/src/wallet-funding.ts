@@ -7,8 +7,10 @@ import { WalletError } from "./wallet-error.js";
 import { isDueForRenewal } from "./wallet-renewal.js";
 import {
   computeFundedLock,
+  createAmountKey,
   createRequestKey,
   createReuseError,
+  deleteAmountRequest,
   markAnswered,
   type RequestOptions,
 } from "./wallet-requests.js";
@@ -31,8 +33,8 @@ export class LockFunder {
   async fundLock(amount: bigint, { requestId }: RequestOptions): Promise<Hex> {
     encode(amountCodec, amount);
     const { state, network } = this.context;
-    const { locks, requests } = state;
-    const requestKey = requestId === undefined ? `amount=${amount}` : createRequestKey(state, requestId);
+    const { requests } = state;
+    const requestKey = requestId === undefined ? createAmountKey(amount) : createRequestKey(state, requestId);
     return this.context.queues.runInOrder(requestKey, () =>
       this.context.runLedgerTask(async () => {
         const request = requests.entries.get(requestKey);
@@ -43,10 +45,7 @@ export class LockFunder {
         ) {
           throw createReuseError(requestKey);
         }
-        if (
-          funding === undefined ||
-          (requestId === undefined && locks.entries.get(this.#computeLockId(funding))?.nextOffset !== 0n)
-        ) {
+        if (funding === undefined) {
           funding = await this.#storeFunding(amount, (signed) => [
             requests.set(requestKey, { transfer: undefined, funding: signed, answeredAtMillis: undefined }),
           ]);
@@ -140,6 +139,7 @@ export class LockFunder {
 
   async #submitFunding(funding: SignedOperation): Promise<LedgerOutcome> {
     const { ledger, state } = this.context;
+    const { networkId } = this.context.network;
     const lockId = this.#computeLockId(funding);
     // The tables also hold what the store has failed to write.
     await state.awaitDurability();
@@ -152,7 +152,11 @@ export class LockFunder {
       ...(available < amount ? state.requestRefundScan() : []),
       ...(outcome === "applied"
         ? state.updateSummary({ available: getMaximum(available - amount, 0n) })
-        : [state.locks.delete(lockId), ...state.history.setStatus(lockId, "failed")]),
+        : [
+            state.locks.delete(lockId),
+            ...state.history.setStatus(lockId, "failed"),
+            ...deleteAmountRequest(networkId, state, computeFundedLock(networkId, funding)),
+          ]),
     ]);
     return outcome;
   }

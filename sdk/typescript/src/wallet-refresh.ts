@@ -94,6 +94,7 @@ export class Refresh {
       returnedAmount > 0n || account.balance - account.reservedAmount !== state.getSummary().available;
     const changes = [
       ...spends.flatMap(({ spend, details }) => this.#addOwnNewLock(spend, details)),
+      ...this.#recordReclaims(statuses, account.balance - account.reservedAmount, account.creditedHeight),
       ...statuses.flatMap((status) => [...this.#recordArrival(status), ...this.#mergeLock(status)]),
       ...(mayHaveRefund ? state.requestRefundScan() : []),
       ...state.scans.update("locks", true),
@@ -173,6 +174,29 @@ export class Refresh {
       ...(scans.entries.size === 0 ? [restoredLocks.set(lockId, true)] : []),
       ...history.addEntry({ id: lock.fundingId, kind: "received", status: "completed", amount: lock.amount }),
     ];
+  }
+
+  /**
+   * The ledger does not tell the batch of a reclaim, which may be long after the fallback time. So its credit is in transit unless
+   * the account has grown by it, and the wait for that credit starts now.
+   */
+  #recordReclaims(statuses: readonly LockStatus[], availableAmount: bigint, creditedHeight: bigint): Change[] {
+    const { clock, releases, relocks } = this.state;
+    let arrivedAmount = getMaximum(availableAmount - this.state.getSummary().available, 0n);
+    return statuses
+      .filter(({ state }) => state === "reclaimed")
+      .flatMap(({ lock, spentAmount }) => {
+        const lockId = computeLockId(this.network.networkId, lock);
+        const amount = lock.amount - spentAmount;
+        const hasArrived = amount <= arrivedAmount;
+        if (hasArrived) arrivedAmount -= amount;
+        return [
+          ...(hasArrived ? [] : [releases.set(lockId, { amount, height: creditedHeight + 1n })]),
+          ...(relocks.entries.has(lockId)
+            ? [relocks.set(lockId, { amount, fallbackTimeMillis: clock.timeMillis })]
+            : []),
+        ];
+      });
   }
 
   #recordOutcome(spend: Spend, details: SpendDetails): Change[] {

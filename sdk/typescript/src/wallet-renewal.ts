@@ -1,16 +1,23 @@
 import type { LockStatus } from "./ledger.js";
-import { type Committee, computeLockId, type LockTerms } from "./objects.js";
+import { type Committee, computeLockId, type Lock, type LockTerms, sumAmounts } from "./objects.js";
 import { sumUnspentCoins } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
 import { listMovingRanges, listSpendableRanges, planSpends, type Selection, sumRanges } from "./wallet-selection.js";
-import { getSpend, paysOwner } from "./wallet-state.js";
+import { getSpend, paysOwner, type WalletState } from "./wallet-state.js";
 import type { TransferSender } from "./wallet-transfers.js";
 
 /** Returns whether a lock is in the last quarter of its spendable life, or past it. */
 export function isDueForRenewal(context: WalletContext, { fallbackTimeMillis }: LockTerms): boolean {
   const { lockLifetimeMillis, acceptMarginMillis } = context.network;
   return fallbackTimeMillis - context.computeMinFallbackTime() <= (lockLifetimeMillis - acceptMarginMillis) / 4n;
+}
+
+/** Top-ups and received locks, which have a history entry, are left out, so that a stranger cannot delay a renewal. */
+function listUnprovenOwnLocks({ history, locks }: WalletState): Lock[] {
+  return [...locks.entries].flatMap(([lockId, { lock, proof }]) =>
+    (proof ?? history.findEntry(lockId) ?? history.findEntry(lock.fundingId)) ? [] : lock,
+  );
 }
 
 /**
@@ -37,7 +44,10 @@ export async function renewLocks(
     );
   const planMoves = (target: Committee) => {
     const ownSpends = [...state.payments.entries.values()].map(getSpend).filter(paysOwner);
-    const movingAmount = ownSpends.reduce((sum, spend) => sum + sumUnspentCoins(state, spend), 0n);
+    const movingAmount = ownSpends.reduce(
+      (sum, spend) => sum + sumUnspentCoins(state, spend),
+      sumAmounts(listUnprovenOwnLocks(state)),
+    );
     const holdsMost = committees.registry.committees.every(
       ({ id }) => context.sumSpendableIn(id) <= context.sumSpendableIn(target.id),
     );

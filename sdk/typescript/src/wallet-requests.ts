@@ -41,6 +41,20 @@ export function createRequestKey({ requests }: WalletState, requestId: string | 
   return requestKey;
 }
 
+/** Returns the key of a funding without a request ID. */
+export function createAmountKey(amount: bigint): string {
+  return `funding of amount=${amount}`;
+}
+
+/** Forgets the request without an ID that has funded `lock`, so that an equal call is a new funding. */
+export function deleteAmountRequest(networkId: Hex, { requests }: WalletState, lock: Lock): Change[] {
+  const requestKey = createAmountKey(lock.amount);
+  const funding = requests.entries.get(requestKey)?.funding;
+  return funding && computeFundedLock(networkId, funding).fundingId === lock.fundingId
+    ? [requests.delete(requestKey)]
+    : [];
+}
+
 export function createReuseError(requestKey: string): WalletError {
   return new WalletError("payment_id_reused", `${requestKey} was used with other arguments`);
 }

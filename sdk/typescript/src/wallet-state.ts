@@ -140,7 +140,7 @@ export class WalletState {
     readonly scans: Table<boolean>,
     /** By lock ID, what the wallet locks again after a reclaim that it has queued by itself. */
     readonly relocks: Table<{ amount: bigint; fallbackTimeMillis: bigint }>,
-    /** By range, released coins on their way to the account, and the first batch that can credit them. */
+    /** By range or lock ID, released or reclaimed coins on their way to the account, and the first batch that can credit them. */
     readonly releases: Table<{ amount: bigint; height: bigint }>,
     /** By lock ID, the fallback times of the locks into which the wallet has asked to move returns, until it holds them. */
     readonly returnLocks: Table<bigint>,

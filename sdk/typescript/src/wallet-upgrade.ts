@@ -1,12 +1,13 @@
-import { computeSpendId, type Spend } from "./objects.js";
+import { computeLockId, computeSpendId, type Spend } from "./objects.js";
 import type { Change } from "./store.js";
 import type { WalletContext } from "./wallet-context.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
+import { computeFundedLock, createAmountKey } from "./wallet-requests.js";
 import { getSpend } from "./wallet-state.js";
 
 /**
  * The first release stored no invoice digests, and derived the recovery spend of a `recovering` tap from the tap. Version 0.3.0
- * stored no spends with its history.
+ * stored no spends with its history, and kept a funding's request without an ID after a payment from its lock.
  */
 export async function upgradeRecords({ network, signer, state }: WalletContext, invoices: PaidInvoices): Promise<void> {
   const changes: Change[][] = [];
@@ -25,6 +26,14 @@ export async function upgradeRecords({ network, signer, state }: WalletContext, 
       [state.payments.set(key, { ...record, state: "tap" })],
       state.trackPayment(`recovery/${key}`, { ...record.payment, signedSpend }, "transfer"),
     );
+  }
+  for (const [key, request] of [...state.requests.entries]) {
+    if (!key.startsWith("amount=") || request.funding === undefined) continue;
+    const lock = computeFundedLock(network.networkId, request.funding);
+    changes.push([state.requests.delete(key)]);
+    if (state.locks.entries.get(computeLockId(network.networkId, lock))?.nextOffset === 0n) {
+      changes.push([state.requests.set(createAmountKey(lock.amount), request)]);
+    }
   }
   await state.write(changes.flat());
 }

@@ -2,10 +2,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
-import type { LockStatus } from "../src/ledger.js";
+import { type LockStatus, MAX_KNOWN_LOCKS, MAX_NEW_LOCKS } from "../src/ledger.js";
+import { computeLockId } from "../src/objects.js";
 import { WebCryptoSigner } from "../src/signer.js";
 import { verifyPayment } from "../src/verifier.js";
 import { Wallet } from "../src/wallet.js";
+import { expectFailure } from "./expected-failure.js";
 import { createDirectory } from "./fixtures.js";
 import {
   createInvoice,
@@ -18,6 +20,7 @@ import {
   MockNetwork,
   NETWORK,
   SUBMIT_PAYMENTS,
+  WATCH_FUNDS,
 } from "./wallet-fixtures.js";
 
 const HOUR_BATCHES = 3_600n;
@@ -108,4 +111,43 @@ test("a send signs nothing with a lock that has expired since the last synchroni
   transport.sealBatches(31n * 24n * HOUR_BATCHES);
 
   await assert.rejects(wallet.send(NETWORK.ledgerKey, 400n, { requestId: "order-1" }), /1000 more has expired/);
+});
+
+test("a late reclaim is pending until its credit arrives, and is then locked again", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context, 1_000n);
+  transport.sealBatches(40n * 24n * HOUR_BATCHES);
+  await wallet.synchronize();
+  Object.assign(statuses[0] as LockStatus, { state: "reclaimed" });
+  for (let count = 0; count < 2; count++) assert.equal((await wallet.synchronize()).pending, 1_000n);
+
+  transport.handlers[GET_ACCOUNT_DETAILS] = () => ({ ...EMPTY_ACCOUNT, balance: 1_000n, creditedHeight: 1n << 40n });
+  const { pending, account } = await wallet.synchronize();
+  assert.deepEqual([pending, account], [1_000n, 0n]);
+});
+
+test("merges leave half of the balance spendable while their locks have no proof", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context);
+  transport.startGateways();
+  statuses.push(...Array.from({ length: 100 }, () => createLockStatus(wallet.publicKey, 10n)));
+  for (let count = 0; count < 3; count++) {
+    assert.equal((await wallet.synchronize()).spendable, 500n);
+    for (const status of statuses.slice(100)) status.proof = undefined;
+  }
+});
+
+test("a transfer can pay at once in a wallet with more locks than a query can name", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context);
+  const { networkId } = NETWORK;
+  const proven = Array.from({ length: MAX_KNOWN_LOCKS + 1 }, () => createLockStatus(wallet.publicKey, 1n));
+  const lockIds = proven.map(({ lock }) => computeLockId(networkId, lock));
+  statuses.push({ ...(proven.at(-1) as LockStatus), proof: undefined });
+  transport.handlers[WATCH_FUNDS] = ({ knownLocks }: { knownLocks: string[] }) => {
+    const knownIds = new Set(knownLocks);
+    const newLocks = proven.filter((_, index) => !knownIds.has(lockIds[index] as string)).slice(0, MAX_NEW_LOCKS);
+    return { isCollecting: false, returnBalance: 0n, returnedTotal: 0n, newLocks };
+  };
+
+  const { spendable } = await wallet.synchronize();
+
+  expectFailure("locks beyond a wallet's first 4,096 get no signed proof", () => assert.equal(spendable, 1n));
 });

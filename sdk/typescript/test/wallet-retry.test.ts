@@ -1,10 +1,19 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { decode } from "../src/codec.js";
 import type { PaymentRequest } from "../src/gateway.js";
-import type { LockStatus } from "../src/ledger.js";
+import { type LockStatus, signedOperationCodec } from "../src/ledger.js";
 import { Store } from "../src/store.js";
+import { computeFundedLock } from "../src/wallet-requests.js";
 import { ANCHORS } from "./vectors.js";
-import { createReceipt, createWallet, SUBMIT_OPERATIONS, SUBMIT_PAYMENTS } from "./wallet-fixtures.js";
+import {
+  createInvoice,
+  createLockStatus,
+  createReceipt,
+  createWallet,
+  SUBMIT_OPERATIONS,
+  SUBMIT_PAYMENTS,
+} from "./wallet-fixtures.js";
 
 for (const settlesFirst of [false, true]) {
   test(`sends with one request ID pay once, with settlesFirst=${settlesFirst}`, async (context) => {
@@ -126,3 +135,24 @@ test("a transfer is refused once another spend has consumed its coins, which mer
   status.spentAmount = 500n;
   assert.deepEqual(await wallet.send(...ORDER), { spendId, kind: "refused", code: "conflict" });
 });
+
+for (const pays of [false, true]) {
+  test(`a funding without a request ID is forgotten after a payment but not after a merge, with pays=${pays}`, async (context) => {
+    const { wallet, transport, statuses } = await createWallet(context, 900n, 900n, 10n, 10n, 10n, 10n);
+    transport.startGateways();
+    transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => {
+      const lock = computeFundedLock(ANCHORS.networkId, decode(signedOperationCodec, submission.subarray(1)));
+      statuses.push(createLockStatus(wallet.publicKey, lock.amount, lock.terms, lock.fundingId));
+      return createReceipt(Uint8Array.of(0), "applied", 1);
+    };
+    if (pays) transport.submit(await wallet.pay(createInvoice(1_840n)));
+    await assert.rejects(wallet.fund(300n), { name: "CallError" });
+    transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => createReceipt(submission, "applied", 1);
+    await wallet.awaitPendingFunds();
+    if (pays) await wallet.pay(createInvoice(1n));
+
+    await wallet.fund(300n);
+
+    assert.equal(wallet.getBalance().pending, pays ? 300n : 0n);
+  });
+}

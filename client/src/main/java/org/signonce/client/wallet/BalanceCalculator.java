@@ -41,7 +41,7 @@ final class BalanceCalculator {
                 .flatMap(funding -> funding.getFundedLocks(state.networkId).stream())
                 .mapToLong(Lock::amount)
                 .sum();
-        long reclaimInTransit = Math.max(0, state.relockAmount - state.accountBalance);
+        long reclaimInTransit = Math.max(0, state.relockAmount - state.accountBalance) + state.withdrawnAmount;
         addWait(Wait.Reason.CONFIRMATION, topUpAmount + state.incomingAmount + reclaimInTransit, UNKNOWN_TIME);
         return new Balance(
                 spendable,

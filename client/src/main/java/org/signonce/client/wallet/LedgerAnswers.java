@@ -52,6 +52,7 @@ final class LedgerAnswers {
                         .anyMatch(input -> state.getLock(input).isWithdrawn);
             }
         }
+        updateWithdrawnAmount(account, locks);
         locks.forEach(this::applyLock);
         state.addProofs(proofs);
         state.accountBalance = account.getAvailableAmount();
@@ -72,6 +73,25 @@ final class LedgerAnswers {
             finished.forEach(state::removeSpend);
             store.saveCheckpoint();
         });
+    }
+
+    /** The ledger does not tell the batch of a reclaim, so its credit is in transit unless the account has grown by it. */
+    private void updateWithdrawnAmount(AccountDetails account, List<LockStatus> locks) {
+        if (account.creditedHeight() >= state.withdrawalHeight) {
+            state.withdrawnAmount = 0;
+        }
+        long reclaimedAmount = 0;
+        for (LockStatus status : locks) {
+            HeldLock held = status.state() == LockStatus.State.RECLAIMED
+                    ? state.locks.get(status.lock().computeId(state.networkId))
+                    : null;
+            reclaimedAmount += held != null && held.isWithdrawn ? status.getUnspentAmount() : 0;
+        }
+        long missingAmount = reclaimedAmount - Math.max(0, account.getAvailableAmount() - state.accountBalance);
+        if (missingAmount > 0) {
+            state.withdrawnAmount += missingAmount;
+            state.withdrawalHeight = account.creditedHeight() + 1;
+        }
     }
 
     private void applyLock(LockStatus status) {

@@ -81,18 +81,6 @@ final class LockFunder {
         });
     }
 
-    /** Forgets the funding of {@code requestKey} if it was refused or the wallet has paid from its lock. */
-    void forgetFinishedFunding(String requestKey) {
-        RequestTable.Request request = state.requests.findRequest(requestKey);
-        SignedOperation funding = request == null ? null : request.funding();
-        if (funding != null && !state.fundings.containsKey(funding.id())) {
-            HeldLock held = state.locks.get(getLock(funding).computeId(state.networkId));
-            if (held == null || held.nextOffset > 0) {
-                state.requests.removeRequest(requestKey);
-            }
-        }
-    }
-
     private Lock getLock(SignedOperation funding) {
         return funding.getFundedLocks(state.networkId).getFirst();
     }
@@ -145,6 +133,10 @@ final class LockFunder {
                     if (state.fundings.remove(funding.id()) != null
                             && !decision.outcome().isRefusal()) {
                         applyFunding(funding, decision.height());
+                    }
+                    if (decision.outcome().isRefusal()) {
+                        state.requests.removeAmountRequests(
+                                stored -> stored.id().equals(funding.id()));
                     }
                     store.saveCheckpoint();
                     return decision.outcome();

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.InvisibleCharacters;
@@ -16,6 +17,7 @@ import org.signonce.protocol.codec.Encodable;
 /** What a wallet has signed for each funding that its caller may repeat. */
 final class RequestTable implements Encodable {
     private static final String KEY_PREFIX = "requestId=";
+    private static final String AMOUNT_KEY_PREFIX = "amount=";
     private static final int MAX_REQUEST_ID_LENGTH = 64;
     private static final int MAX_KEY_BYTES = 256;
     private static final int MAX_ANSWERED_COUNT = 256;
@@ -44,6 +46,11 @@ final class RequestTable implements Encodable {
                         throw new IllegalArgumentException("requestId " + defect);
                     });
         }
+    }
+
+    /** Returns the key of a funding without a request ID. */
+    static String createAmountKey(long amount) {
+        return AMOUNT_KEY_PREFIX + amount;
     }
 
     static WalletException createReuseError(String key) {
@@ -78,6 +85,14 @@ final class RequestTable implements Encodable {
 
     void removeRequest(String key) {
         requestsByKey.remove(key);
+    }
+
+    /** Forgets the fundings without a request ID that meet {@code condition}, so that an equal call is a new funding. */
+    void removeAmountRequests(Predicate<SignedOperation> condition) {
+        requestsByKey
+                .entrySet()
+                .removeIf(entry -> entry.getKey().startsWith(AMOUNT_KEY_PREFIX)
+                        && condition.test(entry.getValue().funding()));
     }
 
     void restore(ByteReader reader) {

@@ -128,8 +128,7 @@ public final class WalletAgent {
      */
     public CompletableFuture<Lock> fund(long amount) {
         return refresher.runAfterRefresh(() -> {
-            String requestKey = "amount=" + amount;
-            funder.forgetFinishedFunding(requestKey);
+            String requestKey = RequestTable.createAmountKey(amount);
             return fundOnce(amount, requestKey).thenCompose(lock -> {
                 state.requests.removeRequest(requestKey);
                 return store.commitState().thenApply(_ -> lock);

@@ -64,6 +64,12 @@ final class WalletState implements Encodable {
     /** The ledger time by which the account includes {@link #relockAmount}. */
     long relockTimeMillis;
 
+    /** What the user's reclaims have returned, and {@link #accountBalance} does not include yet. */
+    long withdrawnAmount;
+
+    /** The first batch that can credit {@link #withdrawnAmount}. */
+    long withdrawalHeight;
+
     /** The last result of {@link CommitteeSelector#computePenalties}, because a payment cannot read the registry. */
     Map<Integer, Long> committeePenalties = new TreeMap<>();
 
@@ -101,6 +107,16 @@ final class WalletState implements Encodable {
             state.relockAmount = reader.readVarint();
             state.relockTimeMillis = reader.readVarint();
         }
+        if (version >= 5) {
+            state.withdrawnAmount = reader.readVarint();
+            state.withdrawalHeight = reader.readVarint();
+        } else {
+            // Earlier versions kept a funding's request after a payment from its lock, or its refusal.
+            state.requests.removeAmountRequests(funding -> {
+                HeldLock held = state.locks.get(state.computeLockId(funding));
+                return !state.fundings.containsKey(funding.id()) && (held == null || held.nextOffset > 0);
+            });
+        }
         return state;
     }
 
@@ -136,6 +152,7 @@ final class WalletState implements Encodable {
         writer.write(requests);
         writeCommitteeValues(writer, returnBalances);
         writer.writeVarint(relockAmount).writeVarint(relockTimeMillis);
+        writer.writeVarint(withdrawnAmount).writeVarint(withdrawalHeight);
     }
 
     HeldLock addLock(Lock lock, boolean offsetKnown) {
@@ -165,6 +182,10 @@ final class WalletState implements Encodable {
     void addSpend(OpenSpend open) {
         open.spend.inputs().forEach(input -> getLock(input).advanceTo(input.end()));
         openSpends.put(open.spend.paymentId(), open);
+        if (open.getRole() != RecoveryPlanner.Role.OWN_TRANSFER) {
+            requests.removeAmountRequests(funding ->
+                    open.spend.inputs().stream().map(Input::lockId).anyMatch(computeLockId(funding)::equals));
+        }
         addInvoice(open);
         if (openSpends.size() > MAX_OPEN_SPENDS) {
             openSpends.values().stream()
@@ -172,6 +193,10 @@ final class WalletState implements Encodable {
                     .findFirst()
                     .ifPresent(oldest -> removeSpend(oldest.spend));
         }
+    }
+
+    private Hash computeLockId(SignedOperation funding) {
+        return funding.getFundedLocks(networkId).getFirst().computeId(networkId);
     }
 
     void removeSpend(Spend spend) {

@@ -27,8 +27,8 @@ final class WalletStore {
     private static final String LOG_NAME = "wallet";
     private static final String ARCHIVE_NAME = "paid-invoices";
 
-    /** Versions 2 to 4 extend the checkpoint. Records of earlier versions are still read. */
-    private static final int VERSION = 4;
+    /** Versions 2 to 5 extend the checkpoint. Records of earlier versions are still read. */
+    private static final int VERSION = 5;
 
     private static final int MAX_SPENDS_PER_CHECKPOINT = 10_000;
     private static final int MAX_RECENT_INVOICES = 1_024;

@@ -273,4 +273,25 @@ class WalletLifeCycleTest {
                 .extracting("code")
                 .isEqualTo(WalletException.Code.AWAITING_RECLAIM);
     }
+
+    @Test
+    void reclaimAfterTheFallbackTimeIsPendingUntilItsCreditArrives() {
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.simulation.runFor(Duration.ofMillis(SHORT_LIFETIME_MILLIS + 5_000));
+        shop.await(device.wallet.reclaim());
+        shop.simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.source().organization().equals("ledger")
+                                && message.destination().organization().equals("ledger"),
+                        Duration.ofMillis(50));
+
+        for (int count = 0; count < 300; count++) {
+            shop.await(device.wallet.refresh());
+            assertThat(device.getTotalFunds()).isEqualTo(1_000);
+            shop.simulation.runFor(Duration.ofMillis(10));
+        }
+        assertThat(device.wallet.getBalance().account()).isEqualTo(1_000);
+    }
 }

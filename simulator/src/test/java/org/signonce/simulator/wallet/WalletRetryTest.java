@@ -18,6 +18,7 @@ import org.signonce.client.wallet.Transfer;
 import org.signonce.client.wallet.WalletAgent;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.crypto.PublicKey;
@@ -212,6 +213,44 @@ class WalletRetryTest {
             sender.restartAfterPowerLoss();
         }
         assertThat(sender.wallet.getBalance().spendable()).isEqualTo(930);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fundingWithoutARequestIdIsForgottenAfterAPaymentButNotAfterAMerge(boolean pays) {
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(900, 900, 10, 10, 10, 10);
+        shop.ledger.issueFunds(device.key.getPublicKey(), 1_000);
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> !message.isRequest() && message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
+        assertThatThrownBy(() -> shop.await(device.wallet.fund(300))).isInstanceOf(CallFailedException.class);
+        loss.cancel();
+        device.awaitBalance(balance -> balance.spendable() == 2_140, Duration.ofSeconds(10));
+        if (pays) {
+            device.payAccepted(2_140);
+        } else {
+            assertThat(device.synchronizeRepeatedly(3, 2_840).locks()).hasSize(3);
+        }
+        device.restartAfterPowerLoss();
+
+        shop.await(device.wallet.fund(300));
+
+        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(pays ? 400 : 700);
+    }
+
+    /** The ledger has no index from an owner's payment IDs to its spends. */
+    @Test
+    void restoredWalletRecognizesARequestId() {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Transfer first = shop.await(lost.wallet.send(shop.credential.merchant(), 400, "order-1"));
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+        shop.await(restored.wallet.refresh());
+
+        Transfer repeated = shop.await(restored.wallet.send(shop.credential.merchant(), 400, "order-1"));
+
+        ExpectedFailure.expectFailure(
+                "a wallet that is restored from its key knows no request IDs",
+                () -> assertThat(repeated.spend()).isEqualTo(first.spend()));
     }
 
     private void assertReuseIsRefused(CompletableFuture<?> call) {

@@ -1,0 +1,13 @@
+# Maintenance undid `reclaim`
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** The money went into new locks instead of the account.
+
+**Cause.** Renewals and merges ignored who had queued a reclaim.
+
+**Fix.** They skip the locks that the user has reclaimed.
+
+**Cost.** More than eight such locks cannot pay one amount together.
+
+**Tests.** `WalletLifeCycleTest.maintenanceNeitherRenewsNorMergesReclaimedLocks`, `wallet-lifecycle.test.ts`.

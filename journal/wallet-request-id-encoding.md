@@ -1,0 +1,14 @@
+# Wallets changed request IDs when they stored them
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** An ID that ended in half an emoji paid again after a restart, and two such IDs shared one transfer.
+
+**Cause.** UTF-8 encoders replace an unpaired surrogate.
+
+**Fix.** Such an ID is refused. So is a new ID with invisible characters or a space at either end, which a copy from a page adds; a stored one is still recognized. An ID that
+0.3.0 stored with a replacement is recognized in that form, because it cannot be told from an ID that really has `?` (Java) or U+FFFD (Node.js) there.
+
+**Cost.** Some IDs that worked are refused.
+
+**Tests.** `WalletRetryTest.requestIdKeepsItsIdentityOrIsRefused`, `wallet-retry.test.ts`.
